@@ -41,7 +41,7 @@ class Sketcher:
         self, schema: Schema, initial_payload: Buffer, statistic_patterns: Sequence[str] = ()
     ) -> None:
         """`statistic_patterns` is the federation setting `running_statistics`."""
-        self._schema = schema
+        self.schema = schema
         statistics = find_unlisted_statistics(schema.declared, initial_payload, statistic_patterns)
         compared = [each for each in schema.declared.list_trained_tensors() if each.name not in statistics]
         ranges = _list_float_ranges(schema.declared, compared)
@@ -70,11 +70,18 @@ class Sketcher:
                 runs=_list_runs(schema, compared, self._projection),
                 padding_offsets=schema.padding_offsets,
             )
+        fields = *self._projection, *self._trait_layout, self._initial_address
+        self._descriptor = np.array(
+            [(each.ctypes.data, len(each)) if isinstance(each, np.ndarray) else (each, 0) for each in fields],
+            np.int64,
+        )
+        self.descriptor_address = self._descriptor.ctypes.data
+        """For `inspect_payloads`: the address and length of each array, or a number and 0."""
 
     def measure_traits(self, payloads: Sequence[Buffer]) -> Traits:
         """Return one element for each valid payload."""
         views = list(map(view_bytes, payloads))
-        addresses = [_get_address(view, self._schema) for view in views]
+        addresses = [_get_address(view, self.schema) for view in views]
         return measure_traits(addresses, self._trait_layout, HALF_VALUES)
 
     def validate_and_sketch_batch(self, payloads: Sequence[Buffer]) -> list[Sketch | InvalidUploadError]:
@@ -84,7 +91,7 @@ class Sketcher:
         for index, is_certainly_valid in enumerate(is_valid.tolist()):
             if not is_certainly_valid:
                 try:
-                    self._schema.check_finite(payloads[index])
+                    self.schema.check_finite(payloads[index])
                 except InvalidUploadError as error:
                     results[index] = error
         return results
@@ -106,7 +113,7 @@ class Sketcher:
 
     def _compute_sketches(self, payloads: Sequence[Buffer]) -> tuple[Float32Array, NDArray[np.bool_]]:
         views = list(map(view_bytes, payloads))  # While a view exists, its buffer cannot move.
-        addresses = np.array([_get_address(view, self._schema) for view in views], np.int64)
+        addresses = np.array([_get_address(view, self.schema) for view in views], np.int64)
         return compute_sketches(addresses, self._projection, self._initial_address)
 
 

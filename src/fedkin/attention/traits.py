@@ -46,9 +46,9 @@ _MIN_TRACEABLE_RATIO = 0.1
 _INT8_FORMAT = len(FLOAT_FORMATS)
 _MAX_ENERGY = 1e38
 _STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
-_SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
+SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
 """`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
-_STATISTIC_DTYPE = np.dtype(
+STATISTIC_DTYPE = np.dtype(
     [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "start")]
 )
 """Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`."""
@@ -82,7 +82,7 @@ def create_trait_layout(
             segments.append((*locations[tensor.name], start, count, size))
             initial_values.append(values[start : start + count].astype(np.float64))
     return TraitLayout(
-        np.array(segments, _SEGMENT_DTYPE),
+        np.array(segments, SEGMENT_DTYPE),
         np.concatenate(initial_values),
         sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
         bool(unlisted),
@@ -120,18 +120,18 @@ def _list_statistics(
             initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
             start += count
     levels_per_layer = max(1, LEVEL_COUNT // len(layers)) if layers else 0
-    return np.array(rows, _STATISTIC_DTYPE), np.concatenate(initial_values), levels_per_layer
+    return np.array(rows, STATISTIC_DTYPE), np.concatenate(initial_values), levels_per_layer
 
 
 def measure_traits(addresses: Sequence[int], layout: TraitLayout, half_values: Float32Array) -> Traits:
     """Each address is that of a valid payload of the layout's schema."""
     traits = np.zeros(len(addresses), TRAITS_DTYPE)
-    _measure_payloads(np.array(addresses, np.int64), layout, half_values, traits)
+    measure_payloads(np.array(addresses, np.int64), layout, half_values, traits)
     return traits
 
 
 @compile_short_kernel
-def _measure_payloads(addresses: Any, layout: TraitLayout, half_values: Float32Array, traits: Traits) -> None:
+def measure_payloads(addresses: Any, layout: TraitLayout, half_values: Float32Array, traits: Traits) -> None:
     for row, address in enumerate(addresses):
         share, energy, initial_energy, cosine = _compare_with_initial(address, layout, half_values)
         traits[row]["foreign_share"] = share if 0 <= share <= 1 else 0.0
@@ -150,20 +150,18 @@ def _compare_with_initial(
     """Return the first four fields of `TRAITS_DTYPE`. A tensor that has not changed affects none."""
     total_change = foreign_change = foreign_energy = untraceable_energy = 0.0
     total_initial_energy = total_product = zero_initial_change = 0.0
-    position = 0
+    position, differences = 0, np.empty(_SAMPLE_SIZE)
     for segment in layout.segments:
         count, offset = segment["count"], address + segment["offset"]
+        _load_differences(offset, segment, layout.initial_values[position:], half_values, differences)
         change = product = initial_energy = total = 0.0
-        for index in range(count):
-            initial, element = layout.initial_values[position + index], segment["start"] + index
-            if segment["format"] == _INT8_FORMAT:
-                difference = _load_difference(offset, element)
-            else:
-                value = load_float(offset, element, segment["format"], half_values)
-                difference = subtract_initial(value, initial)
-            if difference != 0:
-                change, product = change + difference * difference, product + difference * initial
-                initial_energy, total = initial_energy + initial * initial, total + difference
+        initial_values = layout.initial_values[position:]
+        for index in range(count):  # Without a branch, so that it is vectorized.
+            initial, difference = initial_values[index], differences[index]
+            change += difference * difference
+            product += difference * initial
+            initial_energy += initial * initial if difference != 0 else 0.0
+            total += difference
         position += count
         if change == 0:
             continue
@@ -194,12 +192,36 @@ def _compare_with_initial(
 
 
 @compile_short_kernel
+def _load_differences(
+    address: int, segment: Any, initial_values: Float64Array, half_values: Float32Array, output: Float64Array
+) -> None:
+    start, count, index = segment["start"], segment["count"], 0
+    if segment["format"] != _INT8_FORMAT:
+        for index in range(count):
+            value = load_float(address, start + index, segment["format"], half_values)
+            output[index] = subtract_initial(value, initial_values[index])
+        return
+    while index < count:
+        block_index, column = divmod(start + index, VALUES_PER_BLOCK)
+        block, run = address + block_index * BLOCK_BYTES, output[index:count][: VALUES_PER_BLOCK - column]
+        step = _load_step(block)
+        for lane in range(len(run)):
+            run[lane] = load_scalar(block + BLOCK_HEADER_BYTES + column + lane, np.int8) * step
+        index += len(run)
+
+
+@compile_short_kernel
+def _load_step(block: int) -> float:
+    exponent = np.int64(load_scalar(block, np.uint8)) - EXPONENT_BIAS
+    return float(np.int64(exponent + 1023 << 52).view(np.float64))
+
+
+@compile_short_kernel
 def _load_difference(address: int, index: int) -> float:
     """Return element `index` of the `int8` blocks at `address`, less its initial value."""
     block = address + index // VALUES_PER_BLOCK * BLOCK_BYTES
     level = load_scalar(block + BLOCK_HEADER_BYTES + index % VALUES_PER_BLOCK, np.int8)
-    exponent = np.int64(load_scalar(block, np.uint8)) - EXPONENT_BIAS
-    return float(level * np.int64(exponent + 1023 << 52).view(np.float64))
+    return float(level * _load_step(block))
 
 
 @compile_short_kernel

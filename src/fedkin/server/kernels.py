@@ -42,6 +42,7 @@ def compile_kernels() -> None:
 def _call_kernels() -> None:
     import fedkin.server.http  # noqa: F401
     from fedkin.attention.blend import blend_parameters, blend_stream
+    from fedkin.attention.inspection import inspect_payloads
     from fedkin.compiled.memory import get_address
 
     parameters = {name: np.ones(4, DTYPES[name]) for name in [*FLOAT_DTYPES, "U8"]}
@@ -54,3 +55,4 @@ def _call_kernels() -> None:
     blend_parameters(encoded_schema, [encoded, encoded], [0.5, 0.5])
     Sketcher(encoded_schema, payload).compute_sketch(encoded)
     compile_attention_kernels()
+    inspect_payloads([Sketcher(schema, payload)], [payload])

@@ -6,9 +6,12 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
 from prometheus_client import Summary
 
 from fedkin.attention import Sketch
+from fedkin.attention.inspection import inspect_payloads
+from fedkin.attention.traits import TRAITS_DTYPE, Traits
 from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
@@ -28,6 +31,7 @@ from fedkin.server.sync.store_frames import StoredValue
 from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S, MIN_HEDGE_DELAY_S
 
 PHASE_DURATION = Summary("fedkin_round_phase_seconds", "Time of this node's rounds in each phase.", ["phase"])
+_Features = tuple[Sketch, Traits]
 
 
 class RoundResult(NamedTuple):
@@ -47,20 +51,20 @@ def run_round(
     """Store and blend the rows of any federations in one round trip."""
     started_at, start_position = time.monotonic(), context.state.cluster.position
     late_at = started_at + LATE_BLEND_DELAY_S
-    sketches = _inspect_uploads(context, uploads)
+    features = _inspect_uploads(context, uploads)
     nodes, assembly = list(context.peers.get_serving_nodes()), None
     try:
         distribution = (
-            Distribution(context, links, list(map(_describe_payload, sketches))) if sketches else None
+            Distribution(context, links, list(map(_describe_payload, features))) if features else None
         )
-        _choose_neighbors(sketches, start_position)
-        if rows := _list_blend_rows(sketches, reads):
+        _choose_neighbors(features, start_position)
+        if rows := _list_blend_rows(features, reads):
             assembly = Assembly(context, links, rows, distribution.targets if distribution else nodes)
             assembly.send_requests()
         started_at = record_phase("prepare", started_at)
         placements = distribution.wait_until_durable() if distribution else None
     except UploadRefusedError as error:
-        for upload in sketches:
+        for upload in features:
             upload.rejection = drop_traceback(error)
         if assembly:
             assembly.is_finished = True
@@ -78,39 +82,39 @@ def record_phase(phase: str, started_at: float) -> float:
     return now
 
 
-def _inspect_uploads(context: NodeContext, uploads: list[PendingUpload]) -> dict[PendingUpload, Sketch]:
-    """Validate, sketch and hash the uploads. Return the sketches of those that are not rejected."""
-    sketches, position = {}, context.state.cluster.position
-    for runtime, group in _group_uploads(uploads).items():
-        results = runtime.attention.sketcher.validate_and_sketch_batch([upload.payload for upload in group])
-        for upload, result in zip(group, results, strict=True):
-            try:
-                _, client = get_client(context, upload.caller)
-            except FedkinError as error:
-                upload.rejection = error
-                continue
-            if isinstance(result, FedkinError):
-                upload.rejection = result
-            elif contains_sequence(client.used_sequences, upload.sequence):
-                upload.rejection = Outcome(Verdict.DUPLICATE)
-            else:
-                sketches[upload], upload.digest = result, compute_digest(upload.payload)
-                upload.own_input = create_attempt_id(position), 0, client.index
-    return sketches
+def _inspect_uploads(context: NodeContext, uploads: list[PendingUpload]) -> dict[PendingUpload, _Features]:
+    """Validate, sketch and hash the uploads. Return the features of those that are not rejected."""
+    features, position = {}, context.state.cluster.position
+    sketchers = [upload.runtime.attention.sketcher for upload in uploads]
+    results, traits = inspect_payloads(sketchers, [upload.payload for upload in uploads])
+    for row, (upload, result) in enumerate(zip(uploads, results, strict=True)):
+        try:
+            _, client = get_client(context, upload.caller)
+        except FedkinError as error:
+            upload.rejection = error
+            continue
+        if isinstance(result, FedkinError):
+            upload.rejection = result
+        elif contains_sequence(client.used_sequences, upload.sequence):
+            upload.rejection = Outcome(Verdict.DUPLICATE)
+        else:
+            features[upload], upload.digest = (result, traits[row : row + 1]), compute_digest(upload.payload)
+            upload.own_input = create_attempt_id(position), 0, client.index
+    return features
 
 
 def _describe_payload(upload: PendingUpload) -> StoredValue:
     return StoredValue(upload.own_input[0], upload.runtime.federation_id, upload.own_input[2], upload.payload)
 
 
-def _choose_neighbors(sketches: dict[PendingUpload, Sketch], start_position: int) -> None:
-    for runtime, uploads in _group_uploads(sketches).items():
+def _choose_neighbors(features: dict[PendingUpload, _Features], start_position: int) -> None:
+    for runtime, uploads in _group_uploads(features).items():
         settings_generation = runtime.settings_generation
         selections = runtime.attention.select_neighbors_batch(
             [upload.own_input[2] for upload in uploads],
-            [sketches[upload] for upload in uploads],
+            [features[upload][0] for upload in uploads],
             [upload.should_blend for upload in uploads],
-            runtime.attention.sketcher.measure_traits([upload.payload for upload in uploads]),
+            np.frombuffer(b"".join([features[upload][1].tobytes() for upload in uploads]), TRAITS_DTYPE),
         )
         for upload, selection in zip(uploads, selections, strict=True):
             upload.profile = selection.profile
