@@ -16,7 +16,7 @@ DURATION_S = 15
 VARIANTS = {
     "no_round_trips": "from fedkin.cluster.network import round_trips as m; m.SAMPLE_COUNT = 0",
     "no_allowance": "from fedkin.cluster.network import slow_nodes as m; m.FRAME_ROUND_TRIP_COUNT = 0",
-    "no_further_channels": "from fedkin.server.sync import links as m; m._CHANNEL_ROUND_TRIP_S = 100",
+    "no_further_channels": "from fedkin.server.sync import links as m; m.SLOT_ROUND_TRIP_S = 100",
     "all": "pass",
 }
 METRIC_NAMES = ("second_trips", "repaired_fragments")

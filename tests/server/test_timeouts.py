@@ -107,6 +107,6 @@ def test_round_interval_is_bounded_for_any_queue_delays(queue_delays_s):
 
 
 def test_round_interval_grows_with_the_median_delay_and_ignores_a_slow_minority():
-    assert timeouts.get_round_interval_s([0.0]) == 0
+    assert 0 < timeouts.get_round_interval_s([0.0]) < 0.002
     idle_s, busy_s = (timeouts.get_round_interval_s([delay_s] * 5) for delay_s in (0.0, 0.2))
     assert timeouts.get_round_interval_s([0, 0, 0, 9, 9]) == idle_s < busy_s

@@ -54,9 +54,9 @@ def get_hedge_delay_s(typical_latency_s: float) -> float:
 
 
 def get_round_interval_s(queue_delays_s: Sequence[float]) -> float:
-    """Return the time between two rounds that are not full, given the time of a sync on each serving node.
+    """Return the mean time between rounds that are not full, given the time of a sync on each node.
 
     A round costs every node about 5 ms whatever its size, so a large or busy cluster collects larger ones.
     """
-    idle_interval_s = HEARTBEAT_INTERVAL_S * (len(queue_delays_s) - 1) / 16
+    idle_interval_s = HEARTBEAT_INTERVAL_S * max(len(queue_delays_s) - 1, 1 / 4) / 16
     return min(max(idle_interval_s, statistics.median(queue_delays_s or [0.0]) / 2), MAX_ROUND_INTERVAL_S)

@@ -16,7 +16,7 @@ from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, BlendRow, ModelBytes
 from fedkin.server.sync.deadlines import UploadDeadlines
 from fedkin.server.sync.distribution import Distribution, Placement
-from fedkin.server.sync.links import Links
+from fedkin.server.sync.links import SLOT_ROUND_TRIP_S, Links
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.sync.round import RoundResult, record_phase, run_round
@@ -33,7 +33,9 @@ from fedkin.server.timeouts import (
 
 MAX_RUNNING_ROUNDS = 3
 """Rounds with uploads, between their start and their commit. The uploads that arrive meanwhile form the next
-round."""
+round. Each `SLOT_ROUND_TRIP_S` to the farthest zone adds one."""
+_MAX_ROUND_CREDIT = 4
+"""A token bucket: after a quiet period this many rounds start without an interval."""
 _MAX_THREAD_COUNT = 128
 """Of the rounds, and again of the separate blends. Threads start on demand."""
 
@@ -60,6 +62,7 @@ class Coordinator:
         self._has_full_round = asyncio.Future[bool]()
         self._tasks = asyncio.TaskGroup()
         self._round_count = 0
+        self._round_credit, self._credited_at = 0.0, 0.0
         self._round_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
         self._blend_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "separate-blend")
 
@@ -128,17 +131,26 @@ class Coordinator:
 
     def _start_round(self) -> asyncio.Task[None] | None:
         """Return None if every row waits for a running round or blend."""
-        rows = self._queue.take_rows(includes_uploads=self._round_count < MAX_RUNNING_ROUNDS)
+        max_count = MAX_RUNNING_ROUNDS + int(max(self._context.peers.round_trips_s) // SLOT_ROUND_TRIP_S)
+        self._queue.max_timely_count = max_count
+        rows = self._queue.take_rows(includes_uploads=self._round_count < max_count)
         self._round_count += bool(rows.uploads)
         return self._tasks.create_task(self._finish_round(rows)) if rows.cost else None
 
     async def _collect_rows(self, previous_round: asyncio.Task[None]) -> None:
         """Return once the next round is full, or else after the interval and the previous round.
 
-        That round's duration shows a burst sooner than the other nodes' heartbeats do.
+        That round's duration shows a burst sooner than the other nodes' heartbeats do. A node that has
+        started fewer rounds than the interval allows does not wait.
         """
         delays_s = [status.queue_delay_s for status in self._context.peers.get_serving_nodes().values()]
-        interval_s = get_round_interval_s(delays_s)
+        interval_s, now = get_round_interval_s(delays_s), time.monotonic()
+        self._round_credit = (
+            min(self._round_credit + (now - self._credited_at) / interval_s, _MAX_ROUND_CREDIT) - 1
+        )
+        self._credited_at = now
+        if self._round_credit >= 1:
+            return
         is_full: asyncio.Future[Any] = asyncio.Future()
         self._has_full_round = is_full
         await asyncio.wait([is_full], timeout=interval_s)
@@ -148,6 +160,7 @@ class Coordinator:
                 timeout=MAX_ROUND_INTERVAL_S - interval_s,
                 return_when=asyncio.FIRST_COMPLETED,
             )
+        self._round_credit, self._credited_at = 1.0, time.monotonic()
 
     async def _finish_round(self, rows: RoundRows) -> None:
         _ROUND_SIZE.observe(len(rows.uploads))

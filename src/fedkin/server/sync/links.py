@@ -22,7 +22,7 @@ from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 STORE_CHANNEL_COUNT = 2
 """One frame travels while the previous one is written."""
-_CHANNEL_ROUND_TRIP_S = 0.02
+SLOT_ROUND_TRIP_S = 0.02
 """A channel has one call in flight, so each multiple of this in a round trip adds `thread_count` channels."""
 _SMOOTHING_COUNT = 8
 SHARED_QUEUE_KEY = -1
@@ -82,7 +82,7 @@ class Link:
                 call_queue.calls.popleft()
             call_queue.calls.append(call)
             # A node that a resize adds has no round trip yet.
-            factor = 1 + sum(self._peers.round_trips_s[self._node : self._node + 1]) // _CHANNEL_ROUND_TRIP_S
+            factor = 1 + sum(self._peers.round_trips_s[self._node : self._node + 1]) // SLOT_ROUND_TRIP_S
             if call_queue.thread_count >= factor * self._max_thread_count:
                 return
             call_queue.thread_count += 1
