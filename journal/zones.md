@@ -62,7 +62,13 @@ The allowance alone ends the wrong verdict. It made no batch faster: these clien
 redirected. The further channels showed no gain at this load, and one run cannot tell whether their 30 ms are noise or more slow starts. They are
 kept for the arithmetic: two channels carry at most 28 frames a second at 70 ms, and three nodes can start 80 rounds. Measure them under such a load.
 
+## The leader
+
+A commit takes a round trip from the coordinator to the leader, and one from there to a quorum. With zones 30, 50 and 70 ms apart, that is 57, 63 or 90 ms on average, which the
+ratio of 4 for slow leaders never separates. So a leader also hands over if the round trips in the heartbeats promise 10 ms less. The gain was not measured.
+
 ## Not done
 
-`election_timeout_ms`, the three running rounds, the choice of etcd's leader and the three sequential handshakes of a link ignore the round trip.
+`election_timeout_ms`, the three running rounds and the three sequential handshakes of a link ignore the round trip. etcd reads its election timeout only at its
+start, when a node has few samples or none, and one inflated sample would slow every later failover.
 The gains of the hedge delays and of the holder's longer wait were not measured separately. Nothing was measured between machines.

@@ -44,5 +44,4 @@ and removes the protection against reads that a load balancer repeats. The last 
 **Cost.** A model that waits for a stand-in is refused up to 2 s later.
 
 **Test.** `tests/server/test_slow_blends.py`: `test_read_that_waits_for_a_stand_in_does_not_start_a_round_for_each_attempt` and
-`test_node_stands_in_while_the_blends_of_all_holders_of_a_slice_hang`. The open part is `test_models_do_not_wait_for_the_catch_up_of_a_stand_in` in
-`tests/known_issues`.
+`test_node_stands_in_while_the_blends_of_all_holders_of_a_slice_hang`. [lost-slice.md](../lost-slice.md) removed the wait for the catch-up.

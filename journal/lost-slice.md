@@ -1,0 +1,53 @@
+# A lost slice
+
+## The problem
+
+Any three of 15 nodes may fail. If they held one slice, release 0.4.0 had a p99 of 79 s on fifteen machines, with 24,000 clients of 206 KB at 800 syncs/s.
+One node fetched 4.9 GB, decoded it and wrote full copies, while models waited.
+
+## The arithmetic
+
+A slice has 41 KB, so the lost one has 0.99 GB. Decoding it takes 15 symbols of each upload: a node's own five, and 137 KB from two peers. Ordinary syncs take about 110 of
+a link's 340 MB/s, which leaves 230. They name 26,000 inputs a second, so nearly all latest uploads are requested within two seconds, and their order hardly matters.
+
+| Option | The busiest node receives | Time on its link | Afterwards |
+|---|---|---|---|
+| One stand-in decodes everything | 3.3 GB and more | 14 s, and then its disk | |
+| All 12 survivors decode, and one blends | 0.28 + 0.99 GB | 5.5 s | It blends a fifth of every model |
+| All decode, and three blend a symbol each | 0.28 + 0.33 GB | 2.6 s | |
+| All decode, and each coordinator fetches its 33 inputs | 0.28 GB | 2 s | Each sync sends twice its usual bytes |
+| Each survivor decodes and blends a twelfth of every upload | 0.38 GB | 1.7 s | Fragments are checksummed whole, so each is read twelve times |
+| **All decode by upload, and each blends a twelfth of the slice** | 0.28 + 0.08 GB | **1.5 s** | Twelve small calls for each round |
+
+Only the last was built. The second misses the goal of 5 s on paper. Each survivor also reads 0.41 GB from its disk, which must therefore deliver about 120 MB/s.
+
+## Decisions
+
+| Decision | Reason |
+|---|---|
+| To a coordinator, all stand-ins are one more holder | Frames, caches and the distribution know nothing of them, and no decoded byte can reach a durability count |
+| Nothing is decoded before it is requested | A burst requests everything at once, and without one a sync decodes only its own inputs. There is no backlog |
+| A round's own uploads travel in its request | They are uncommitted and may be on no disk yet |
+| Blenders pull their parts, and decoders keep a slice meanwhile | Pushing needs agreement on who blends what. With pulls, a disagreement only repeats work |
+| The number of parts ignores which nodes are up | A further failure moves that node's part alone |
+| Decoders look up no record and check no digest | Holders do not either. Fragments have checksums and tags, and only 3 of 15 symbols are computed |
+| Stand-ins never declare an upload lost | That verdict needs an answer from every node, and then the holders give it |
+
+## Measured
+
+`benchmarks/recovery.py lost-slice --syncs-per-s 80 --duration-s 10`: a tenth of the clients and of the rate, on 15 local nodes with TLS that share four cores. One run each, before rounds were shared.
+
+| The burst in which the holders die | One stand-in | All survivors |
+|---|---|---|
+| CPU time of the survivors | 8.2 s on one, 4.3 to 5.3 on the others | 3.9 to 4.6 s |
+| The same without a failure | 2.4 to 3.2 s | 2.6 to 3.5 s |
+| Sent by each survivor | 119 to 160 MB | 86 to 142 MB |
+| Attempts for each sync | 2.2 | 1.4 |
+| Longest sync, and that without a failure | 15.1 s; 3.3 s | 11.9 s; 4.6 s |
+| CPU time for each sync in the next burst | 45.7 ms | 47.4 ms |
+
+The cores were saturated even without a failure, so the latency only shows the total work. Beside the next burst, the failure cost each survivor 0.9 s of CPU time and 33 MB,
+where the arithmetic gives 35 MB. The one stand-in had spent 4.4 s.
+
+I had expected a third of that CPU time. It includes the retries of a saturated cluster. Ten times as much would be 9 s on each machine's eight cores, so the interpreter's share
+decides whether the goal holds. **It has not been measured on separate machines.**
