@@ -51,3 +51,6 @@ where the arithmetic gives 35 MB. The one stand-in had spent 4.4 s.
 
 I had expected a third of that CPU time. It includes the retries of a saturated cluster. Ten times as much would be 9 s on each machine's eight cores, so the interpreter's share
 decides whether the goal holds. **It has not been measured on separate machines.**
+
+`python -m faults run DIRECTORY --nodes 9 --only slice --faults 16 --syncs-per-s 10 --client-count 40` fails all holders of a slice and one stand-in. One run of 875 syncs
+violated no promise, and the library's longest sync took 1.6 s.

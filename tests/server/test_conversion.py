@@ -60,7 +60,7 @@ class Cluster:
             },
         )
         replica = SimpleNamespace(
-            history_gap=None,
+            lacks_history=False,
             write_checkpoint=AsyncMock(return_value=True),
             iterate_verified_uploads=self.iterate_uploads,
             iterate_retained_uploads=self.iterate_uploads,

@@ -14,6 +14,7 @@ import numpy as np
 from fedkin.cluster.network.peers import PeerError
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE
+from fedkin.ledger.placement.keys import KEY_BYTES
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes
@@ -24,6 +25,7 @@ from fedkin.server.holder.reader import (
     UploadReader,
     get_payload_sizes,
     get_upload_keys,
+    is_converted,
 )
 from fedkin.server.holder.symbols import encode_symbols, get_symbol_sizes
 from fedkin.server.state.context import NodeContext
@@ -125,6 +127,13 @@ class FragmentBuilder:
         ), lost
 
     async def _serve_fragments(self, request: BuildFragments, buffers: list[Bytes]) -> FragmentReply:
+        counts = self._context.grid.parity_counts
+        for upload in request.uploads:
+            is_known = upload.parity_count in counts or is_converted(
+                self._context.state.cluster.configuration, upload
+            )
+            if len(upload.attempt_id) != KEY_BYTES or not is_known:
+                raise PeerError(f"upload {upload.upload_id} has an invalid attempt_id or parity_count")
         for each in self._context.state.cluster.list_configurations():
             is_valid = 0 <= request.node < each.node_count and request.parity_count in each.grid.parity_counts
             if is_valid and each.layout_tag == request.layout_tag:
