@@ -37,7 +37,16 @@ busy machine, and each row is one run, so the differences in p99 are within its 
 The writing node used 2.7 s more CPU than its peers, or 1 ms for each sync. The one federation made 56 writes for 821 MB. The 250 made 1,878 writes and 254 listings
 in 68 s, their first manifests included. So 1,000 federations that all change in every interval make 100 writes a second.
 
-RESTORE_TABLE
+The same script with one node, 12,000 clients, 1,000 parameters and `--concurrency 256` restored two histories. Of each time until `resume` ends, 8 s are its
+watch of the former owner. Payloads of the full size and 72 million syncs were not measured.
+
+| Syncs | Restored | Resumed | End of the backfill | Highest lag while the node was saturated |
+|---|---|---|---|---|
+| 36,000 | 4.7 s | 13.3 s | At most 13.3 s | 34 s |
+| 212,000 | 5.4 s | 14.5 s | 37.8 s | **123 s** |
+
+The lag at about 1,000 syncs/s missed the goal of 60 s. A manifest needs a page with all changed clients, at most 4,096, and each page waited up to a second for a
+checkpoint. That is the likely cause, so now only the first page of a manifest waits.
 
 The scenario `site-loss` of `experiments/promise_check` kills a minority, later wipes every node, and restores from the archive under load. With three nodes and three
 recorders, 0 of 567,315 cases failed.

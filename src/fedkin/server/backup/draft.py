@@ -43,6 +43,7 @@ class Draft:
         self.written_names: set[str] = set()
         self._context = node.context
         self._exporter = Exporter(node, forces_checkpoints=False)
+        self._catch_up_exporter = Exporter(node)
         self._name = name
         self._directory = directory
         self._number = number
@@ -83,6 +84,7 @@ class Draft:
         manifest = self.manifest
         cursor = replace(manifest.cursor, model_key=manifest.cursor.model_key or FIRST_MODEL_KEY)
         page = await self._exporter.read_page(self._name, cursor)
+        self._exporter = self._catch_up_exporter  # Further pages must outpace the changes of the clients.
         rows, splitter = page.rows, PageSplitter(cursor.upload_id, required_ids=set(manifest.required_ids))
         batches = splitter.split_page(page)
         required = await self._write_batches([each for each in batches if each.kind == "required"], [])
