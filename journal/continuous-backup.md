@@ -46,7 +46,7 @@ watch of the former owner. Payloads of the full size and 72 million syncs were n
 | 212,000 | 5.4 s | 14.5 s | 37.8 s | **123 s** |
 
 The lag at about 1,000 syncs/s missed the goal of 60 s. A manifest needs a page with all changed clients, at most 4,096, and each page waited up to a second for a
-checkpoint. That is the likely cause, so now only the first page of a manifest waits.
+checkpoint. That is the likely cause, so now only the first page of a manifest waits. A repetition of that run then had a highest lag of 41 s.
 
 The scenario `site-loss` of `experiments/promise_check` kills a minority, later wipes every node, and restores from the archive under load. With three nodes and three
 recorders, 0 of 567,315 cases failed.
