@@ -1,50 +1,42 @@
-# Rounds in one process
-
-This entry describes the design up to release 0.2.0 (2098167). [grid.md](grid.md) says what replaced which part, and why.
+# Rounds for all federations
 
 ## Problem
 
-On five 4-core machines with TLS, release 0.1.0 served 120 to 200 syncs/s for 43 to 57 ms of CPU each. With models of 1,000
-parameters it still took 15 ms, so a third of the cost was per message. Every upload had its own frames, its own disk write and its own
-blend request on every node, and each of them crossed a channel between a worker and the main process. That design runs at
-commit 0bfaa27, and [worker-processes.md](worker-processes.md) describes it.
+A round held one federation. With 200 of them, rounds had 1.3 uploads, and each paid for a frame, a synced write and a log entry on every node.
+Each federation also had its own slice cache, with at least 2 MB, which cost a Python call on every node for each round.
 
 ## Design
 
-A coordinator takes the uploads that have arrived, at most 32 or 8 MiB, and treats them as one round: one frame to each node, one synced
-write there, one blend call for each slice, and one ledger entry. An idle node starts a round at once, so batching adds no delay. The
-long calls release the GIL, and small ones run on the event loop. The sync path went from 3,618 lines to 3,122, and from 81 numeric
-module constants to 59.
-
-## The gain of each change
-
-Five 4-core machines with TLS, 2,000 clients, a closed loop. Each row is one or two pairs of runs on the same machines. Machines differ by up to
-a factor of three, and one machine by 20% within an hour, so only differences within a row count, and small ones are not established.
-
-| Change | Before: syncs/s, CPU ms | After |
+| Decision | Reason | Rejected on paper |
 |---|---|---|
-| Rounds, one process and raw slices, with the event loop's TLS; float32 | 200, 43 to 44 | 197 to 214, 25.7 to 26.5 |
-| The same with int8, which the old path also got | 407 to 496, 19 to 22 | 367 to 403, 14.4 to 15.6 |
-| A round that is not full waits for the running one; int8 | 397, 12.9 | 454, 11.5 |
-| Small kernels on the event loop, not on threads; int8 | 397, 12.9 | 461, 11.5 |
-| A GIL switch interval of 0.5 ms; int8 | 425 | 438 |
-| Rejected: only one running round; float32 | 201 | 176 |
-| Rejected: four running rounds; float32 | 264 | 243 |
-| Rejected: rounds of 4 MiB; float32 | 264 | 228 |
-| Not a change: 480 syncs in progress instead of 240; int8 | 481, 11.8 | 607, 9.8 |
-| Not a change: clients keep their connections; int8 | 474, 11.0 | 518, 9.6 |
+| A blend request for several federations uses only memory. Rows that need the disk continue as one *separate blend* for each federation, outside the round's slot | No federation waits for another one's disk reads | A request for each federation, which keeps the cost that the change removes |
+| One cache for the node: a hash table with its own mutex, and one `malloc` for each slice | Any number of sizes, no memory for an idle federation, and callable without the GIL | Size classes of the old cache: up to 35 Python calls for each frame |
+| A channel's thread receives into the buffer that goes to the disk, and checksums and caches each item at once | One copy fewer on each node, and a blend no longer waits for the previous write | Receiving into the cache: direct I/O would need each record padded to a block, 15% for 11 KB |
+| The first holder of a slice writes into each model's own buffer | No copy of a model. After a hedge the model is copied, because the late holder may still write | |
+| A *program* of steps describes a schema's slice to the blend kernel, and a descriptor does so to the sketch kernel | One call serves rows of any schemas | |
+| The round interval is a token bucket of four rounds | An idle node does not wait, and a busy one has the same mean rate | No interval, which lost 17% on 15 nodes ([grid.md](grid.md)) |
 
-[peer-transport.md](peer-transport.md) and [placement.md](placement.md) have the gains of the transport and of the layout. Rounds, the single process and the
-layout replaced the old path in one step, and were not measured apart.
+## Measurements
+
+Five nodes and a C generator on four cores of a shared machine, TLS, `int8`, a connection for each sync, 480 in progress. Each row is one run of 6 to 8 s, limited by the cores.
+CPU includes etcd. Release 0.4.0 ran with 6,000 clients and its data in memory, the others with 4,000 on a disk and with the new admission. So the rows do not isolate this change.
+
+| 11,000 parameters | Federations | Syncs/s | CPU ms | With the GIL | Uploads in a round |
+|---|---|---|---|---|---|
+| 0.4.0 | 1 | 695 | 4.29 | 2.14 | 9.2 |
+| 0.4.0 | 200 | 485 | 6.76 | 3.80 | 1.3 |
+| Shared rounds, one cache, one buffer | 1 | 975 | 2.88 | 1.29 | 21.1 |
+| The same | 200 | 930 | 3.13 | 1.53 | 14.5 |
+
+A compilation shared the cores with some runs of 0.4.0, so compare its CPU, not its rate. The models of 200 small federations have 8 to 11 inputs instead of 33, which favors them.
+The event loop (1.06 ms) and the clients' TLS (0.69) are now 60% of a sync, and the threads of rounds, links and the inbox 22%.
 
 ## Wrong guesses
 
-- **Less CPU would mean more throughput.** The first row saves 40% of the CPU and gains nothing. The machines' tunnel takes more CPU for a
-  byte than the node does ([roofline.md](roofline.md)), and a round is as slow as its slowest node. The servers are 55 to 75% busy at saturation.
-- **More threads would help.** A wake-up is expensive on these machines: `finish_task_switch` had 15 to 30% of the samples. Every change that
-  removed hand-overs gained, and every one that added concurrency lost.
-- **There would be one more hot spot.** The profile is flat. One node alone spends 31% in the blend, 28% in the kernel and 20% in the interpreter.
-- **A late blend should be given up, and its models built one by one.** After a restart of all nodes that multiplied the work, and syncs took 31 to 60 s.
-  A round now waits for its blend.
-- **Rounds would make 15 nodes cheap.** Each coordinator still sends every round to every node. With three times the coordinators a round is a third as
-  large, so a sync causes nine times the messages. CPU per sync grows with the node count as fast as the cores do ([scale.md](scale.md)).
+- **A free row of the table can be rehashed like any other.** It keeps its old key, and overwrote the live row of that key. The threaded cache test found the leak.
+- **A federation is seen by the cache's scan before it is deleted.** One that lived for under a second kept its slices. A deletion now forces a scan.
+
+## Not done
+
+The parts of the first change were not measured one by one, and nothing was measured on 15 nodes or across distant zones. Store links and the two hashes still take the GIL,
+and the neighbor choice is one call for each federation. Why a paused minority costs 2.5 s is not traced.
