@@ -1,7 +1,7 @@
 """The Store load: a sync from a new process over 1 Mbit/s and 60 ms, with TLS and 33 inputs.
 
-python benchmarks/link_payloads.py agent int8 agent-int8.npz
-python -m benchmarks.link agent agent-int8.npz [--nodes 5] [--baseline-python OLD_VENV/bin/python]
+python -m experiments.link.payloads agent int8 agent-int8.npz
+PYTHONPATH=. python benchmarks/link.py agent agent-int8.npz [--nodes 5] [--baseline-python PATH]
 
 The neighbors repeat their recorded uploads, one round before each sync. The measured client trains on what
 the cluster returns. The time runs from the construction of `Client` to the verified model. Bytes include TLS.
@@ -15,7 +15,7 @@ import sys
 import msgspec
 import numpy as np
 
-from benchmarks.link_payloads import TASKS, load_recording
+from experiments.link.payloads import TASKS, load_recording
 from faults.shaped_link import ShapedLink
 from fedkin.client.credentials import save_credentials
 from fedkin.testing import LocalCluster

@@ -1,6 +1,6 @@
-"""Trains a fleet with the node's weighting rule, and records the payloads of its syncs for `link.py`.
+"""Trains a fleet with the node's weighting rule, and records the payloads of its syncs.
 
-python benchmarks/link_payloads.py agent int8 agent-int8.npz
+python -m experiments.link.payloads agent int8 agent-int8.npz
 
 `agent` is the store agent's model and training, with 3,000 products and 480 days of sales. `torch` is a
 PyTorch perceptron with 200,000 parameters. The agent's sales grow by a day before the last round.
