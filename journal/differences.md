@@ -3,6 +3,20 @@
 At 1 Mbit/s and 60 ms, a store's sync took 4.2 s, of which the cluster took about 20 ms. It moved 460 KB and made five round trips.
 With a reset after 75% of each upload, it never finished.
 
+## Result
+
+`benchmarks/link.py --uniform-weights`, three syncs each, with 33 inputs. "Before" is the earlier client on the same nodes.
+
+| Model | Nodes | Before | Now | Bytes, of before |
+|---|---|---|---|---|
+| Agent, `int8` | 5 | 4.25-4.27 s | 1.51-1.65 s | 32-36% |
+| Agent, `int8` | 15 | | 1.58-1.68 s | 32-36% |
+| PyTorch, `int8` | 3 | 3.87-4.00 s | 1.92-2.00 s | 48-50% |
+| PyTorch, `float32` | 3 | 13.7 s | 9.6 s | 70% |
+
+A sync opens one connection instead of three. By arithmetic, the agent's fewer bytes explain 2.5 to 2.6 s, and the two round trips 0.12 s.
+Its first sync, with the download of version 0, still takes 11.6 s.
+
 ## The base
 
 `python -m experiments.link.bases`, in percent of the payload, up / down. Each fleet has 34 clients. The agent's models have a median of 23 inputs
