@@ -31,6 +31,14 @@ CPU includes etcd. Release 0.4.0 ran with 6,000 clients and its data in memory, 
 A compilation shared the cores with some runs of 0.4.0, so compare its CPU, not its rate. The models of 200 small federations have 8 to 11 inputs instead of 33, which favors them.
 The event loop (1.06 ms) and the clients' TLS (0.69) are now 60% of a sync, and the threads of rounds, links and the inbox 22%.
 
+Later runs add the single sketch call and the token bucket, but also the continuous backup and the new history store. One run each:
+
+| Load | 0.4.0: CPU ms | Later: CPU ms | Remarks |
+|---|---|---|---|
+| 200,000 parameters, 2,000 clients, saturated | 6.47 | 5.40 | Inbox 0.87 to 0.14 ms, rounds 0.67 to 0.43. Sending and receiving frames, 1.4 ms, did not fall |
+| The same at 91 syncs/s, directly afterwards | 22.0 | 30.5 | p50 19 and 22 ms, so the token bucket shows no gain yet. The object store's threads took 5.0 ms |
+| 11,000 parameters, 200 federations | | 4.47 | 3.13 above. The rise is in the event loop, the thread pool and the backup's reads. The rounds' GIL time fell from 0.27 to 0.20 ms |
+
 ## Wrong guesses
 
 - **A free row of the table can be rehashed like any other.** It keeps its old key, and overwrote the live row of that key. The threaded cache test found the leak.
