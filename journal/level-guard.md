@@ -42,7 +42,7 @@ Weekly orders of the untrained model:
 | Fall with a run of zeros | 7 or 11 | 43 | 43 | 12 |
 | Four days after an unflagged holiday peak | under 250 | 169 | 169 | 168 |
 
-## Two regressions, and their fix
+## Two regressions
 
 **The rise of a slow seller** from 1 to 6 units a day got an order of 26 for 42, where 0.4.0 gave 44: Poisson noise at the old level made its margin wide.
 The guard now multiplies each earlier step by `min(1, sqrt((v + exp(-h)) / (v + exp(-m))))`. Here `v = (_MIN_CHANGE / _NOISE_MULTIPLE)²`,
@@ -58,7 +58,7 @@ The table has the share of 20,000 Poisson products for which the guard applies a
 | **Also the new minimum** | 57, 19.2 | 88, 12.3 | 81, 16.7 | 0.03, 19.16 | 0.08, 10.53 | 0.04, 7.43 |
 
 **A launch that decays** from 100 to 15 units a day got up to 35% more than in 0.4.0. Its own steps were the margin. Subtracting the mean step had changed nothing, which wrongly
-cleared the trend. Now only steps against the change count as noise: their 85th percentile equals the 70th of the absolute steps if the noise is symmetric.
+cleared the trend. In an attempt, only steps against the change counted as noise: their 85th percentile equals the 70th of the absolute steps if the noise is symmetric.
 
 | Decay | Last two weeks' mean | 0.4.0 | Absolute steps | Signed steps |
 |---|---|---|---|---|
@@ -71,6 +71,8 @@ own type fell to 56 and 69%, where the test demands 70. So a launch of five week
 
 Both changes together, in two-week WAPE of the untrained model at 13 origins of 2 to 20 stores: M5 38.42 to 38.24, Favorita 8.88 to 8.86, Rossmann 3.86 unchanged,
 orange juice 44.48 to 44.52.
+
+**Signed steps were undone.** They forecast lumpy demand 7.5% too low, where a test permits 5%. The decaying launch is still open.
 
 ## Design
 

@@ -12,9 +12,7 @@ from fedkin.forecast.windows import Window
 _WEEK_COUNTS = {1: 2, 7: 3}
 # A change of the log level exceeds this minimum, and this multiple of both a quantile of the product's
 # week-to-week steps and the Poisson deviation.
-_MIN_CHANGE, _NOISE_MULTIPLE, _STEP_QUANTILE = np.log(1.3), 2, 0.85
-# Fewer steps often have one direction by chance.
-_MIN_TREND_STEP_COUNT = 3
+_MIN_CHANGE, _NOISE_MULTIPLE, _STEP_QUANTILE = np.log(1.3), 2, 0.7
 # By `period_days`. A change has ended if these last periods show less than this share of it.
 _LAST_PERIOD_COUNTS, _MIN_REMAINING_SHARE = {1: 4, 7: 1}, 0.6
 
@@ -55,10 +53,8 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
 
 def _estimate_noise(earlier_weeks: Floats, log_levels: Floats, nearest: Floats) -> Floats:
     """Return by product the usual step between log weeks, for a change from `log_levels` to `nearest`."""
-    # Steps in the direction of the change may be its beginning, so only those against it show the noise.
-    steps = np.diff(earlier_weeks) * np.sign(log_levels - nearest)[:, None]
+    steps = np.abs(np.diff(earlier_weeks))
     step_counts = (~np.isnan(steps)).sum(axis=1)
-    steps = np.where(step_counts[:, None] < _MIN_TREND_STEP_COUNT, np.abs(steps), steps)
     # The Poisson part of a step is smaller at a higher level.
     min_variance = (_MIN_CHANGE / _NOISE_MULTIPLE) ** 2
     variances = min_variance + np.exp(-np.maximum(nearest, log_levels))[:, None]
