@@ -118,6 +118,12 @@ def main() -> None:
 )
 @click.option("--isolate/--no-isolate", default=True, help="Add disk and network faults, which need root.")
 @click.option("--tls/--no-tls", default=True)
+@click.option(
+    "--noisy-clients",
+    "noisy_client_count",
+    default=0,
+    help="Clients of a second federation, which never pause.",
+)
 @_add_traffic_options
 def run_local(
     output_directory: Path,
@@ -131,6 +137,7 @@ def run_local(
     isolate: bool,
     tls: bool,
     settings: TrafficSettings,
+    noisy_client_count: int,
 ) -> None:
     """Run seeded faults on one local cluster."""
     if zone_round_trips_ms and not isolate:
@@ -157,6 +164,7 @@ def run_local(
         checks_timing=True,
         zones=["abc"[index % 3] for index in range(node_count)] if has_zones else None,
         zone_round_trips_s=[each / 1000 for each in zone_round_trips_ms or ()],
+        noisy_client_count=noisy_client_count,
     )
     _exit_with_report(report)
 

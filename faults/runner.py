@@ -15,6 +15,7 @@ import psutil
 
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
+from faults.noisy_federation import run_noisy_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
 from faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
@@ -167,6 +168,7 @@ def run_faults(
     checks_timing: bool = False,
     zones: Sequence[str] | None = None,
     zone_round_trips_s: Sequence[float] = (),
+    noisy_client_count: int = 0,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
@@ -224,7 +226,7 @@ def run_faults(
             node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
             zones=zones,
         ) as cluster,
-        contextlib.ExitStack() as delays,
+        contextlib.ExitStack() as conditions,
     ):
         injector = (IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)
         if zone_round_trips_s:
@@ -233,7 +235,9 @@ def run_faults(
             pairs = itertools.combinations(map(configuration.list_zone_nodes, configuration.list_zones()), 2)
             for (nodes, others), round_trip_s in zip(pairs, zone_round_trips_s, strict=True):
                 if round_trip_s:
-                    delays.enter_context(injector.delay_links(nodes, others, round_trip_s))
+                    conditions.enter_context(injector.delay_links(nodes, others, round_trip_s))
+        if noisy_client_count:
+            conditions.enter_context(run_noisy_federation(cluster, noisy_client_count))
         asyncio.run(run_traffic(injector))
     return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
 

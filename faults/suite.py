@@ -10,7 +10,7 @@ SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
 DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
-STAGE_NAMES = ("faults", "models", "transfers")
+STAGE_NAMES = ("faults", "models", "transfers", "overload")
 ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]
@@ -43,6 +43,7 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "transfers": create_scenario_run("move")
         | create_scenario_run("restore")
         | create_scenario_run("site-loss", 270),
+        "overload": create_fault_run("noisy", 3, "--noisy-clients=1500", "--syncs-per-s=20", "--faults=20"),
     }
 
 

@@ -39,7 +39,7 @@ class AsyncClient:
     """One client of a federation. Concurrent calls on it run one after another.
 
     A request is retried for `timeout_s` while the cluster is unreachable or refuses it, and for up to
-    ten times as long while the cluster works but is overloaded. `keep_alive` is that of `Transport`.
+    60 times as long while the cluster works but is overloaded. `keep_alive` is that of `Transport`.
     """
 
     def __init__(

@@ -92,6 +92,9 @@ _DECLINABLE_MARKER = np.frombuffer(bytes([len(DECLINABLE_PROTOCOL)]) + DECLINABL
 _TAG_MARKER = np.frombuffer(
     bytes([len(FEDERATION_PROTOCOL_PREFIX) + TAG_DIGIT_COUNT]) + FEDERATION_PROTOCOL_PREFIX.encode(), np.uint8
 )
+_HELLO_SESSION_OFFSET, _SUPPORTED_GROUPS_TYPE, _P_256, _P_384, _P_521 = 43, 10, 23, 24, 25  # RFC 8446.
+_BIO_C_GET_SSL, _SSL_CTRL_SET_GROUPS_LIST = 110, 92
+_P_256_NAME = np.frombuffer(b"P-256\0", np.uint8)
 _TRAILER_BYTES = RETRY_DELAY_TRAILER.size
 _MSG_PEEK, _SHUT_RDWR = int(socket.MSG_PEEK), int(socket.SHUT_RDWR)
 _PAGE_BYTES, _MADV_DONTNEED = mmap.PAGESIZE, mmap.MADV_DONTNEED
@@ -125,6 +128,7 @@ _bio_push = import_function("BIO_push", _word(_word, _word))
 _bio_read = import_function("BIO_read", _int(_word, _word, _int))
 _bio_test_flags = import_function("BIO_test_flags", _int(_word, _int))
 _bio_write = import_function("BIO_write", _int(_word, _word, _int))
+_ssl_ctrl = import_function("SSL_ctrl", _word(_word, _int, _word, _word))
 _clear_errors = import_function("ERR_clear_error", types.void())
 
 
@@ -231,6 +235,42 @@ def _find_federation_row(federations: Any, hello: Any) -> int:
 
 
 @numba.njit()
+def _read_integer(hello: Any, offset: int, size_bytes: int) -> int:
+    """Bytes beyond the end of `hello` are omitted."""
+    value = 0
+    for byte in hello[offset : offset + size_bytes]:
+        value = 256 * value + int(byte)
+    return value
+
+
+@numba.njit()
+def _should_request_p_256(hello: Any) -> bool:
+    """Whether the client supports P-256, but prefers a group that costs the node six times as much.
+
+    OpenSSL accepts the client's first group. Removing the large ones would exclude clients without P-256.
+    """
+    offset = _HELLO_SESSION_OFFSET
+    for length_bytes in (1, 2, 1):  # The session id, the cipher suites and the compression methods.
+        offset += length_bytes + _read_integer(hello, offset, length_bytes)
+    offset += 2
+    while offset < len(hello) and _read_integer(hello, offset, 2) != _SUPPORTED_GROUPS_TYPE:
+        offset += 4 + _read_integer(hello, offset + 2, 2)
+    groups = hello[offset + 6 : offset + 6 + _read_integer(hello, offset + 4, 2)]
+    has_p_256 = False
+    for index in range(0, len(groups), 2):
+        has_p_256 |= _read_integer(groups, index, 2) == _P_256
+    return has_p_256 and _read_integer(groups, 0, 2) in (_P_384, _P_521)
+
+
+@numba.njit()
+def _create_tls_filter(thread: Any, hello: Any) -> int:
+    bio, session = _bio_new_ssl(thread.context, False), np.zeros(1, np.intp)
+    if _should_request_p_256(hello) and _bio_ctrl(bio, _BIO_C_GET_SSL, 0, session.ctypes.data) > 0:
+        _ssl_ctrl(session[0], _SSL_CTRL_SET_GROUPS_LIST, 0, _P_256_NAME.ctypes.data)
+    return int(bio)
+
+
+@numba.njit()
 def _try_exempt(thread: Any, hello: Any) -> bool:
     """Whether a handshake may be that of a health check, a scrape or an administrator, within the rate."""
     now = _get_time()
@@ -243,10 +283,8 @@ def _try_exempt(thread: Any, hello: Any) -> bool:
 
 
 @numba.njit()
-def _classify_handshake(thread: Any, federations: Any, descriptor: int, waited_s: float) -> tuple[int, bool]:
+def _classify_handshake(thread: Any, federations: Any, hello: Any, waited_s: float) -> tuple[int, bool]:
     """Return the index of its federation's row, and whether to decline it."""
-    buffer = np.empty(_PAGE_BYTES, np.uint8)
-    hello = buffer[: max(0, _recv(descriptor, buffer.ctypes.data, len(buffer), _MSG_PEEK))]
     row_index = _find_federation_row(federations, hello)
     federation = federations[row_index]
     federation.offered_count += 1
@@ -281,13 +319,14 @@ def _accept_connection(
     thread: Any, federations: Any, connections: Any, commands: Any, descriptor: int
 ) -> bool:
     """Return False if it is closed at once."""
-    row_index, is_declined = UNTAGGED_ROW, False
+    row_index, is_declined, hello = UNTAGGED_ROW, False, np.empty(_PAGE_BYTES, np.uint8)
     if thread.context:
         info = _get_tcp_info(descriptor)
         if info.view(np.uint8)[0] != _TCP_ESTABLISHED:  # The client has left.
             _close(descriptor)
             return False
-        row_index, is_declined = _classify_handshake(thread, federations, descriptor, info[-1] / 1000)
+        hello = hello[: max(0, _recv(descriptor, hello.ctypes.data, len(hello), _MSG_PEEK))]
+        row_index, is_declined = _classify_handshake(thread, federations, hello, info[-1] / 1000)
     index = -1 if is_declined else _select_index(commands)
     if index < 0:
         _decline_connection(thread, federations, row_index, descriptor)
@@ -299,7 +338,7 @@ def _accept_connection(
     if thread.context:
         bio = _bio_push(_bio_new(_bio_f_buffer()), bio)
         _bio_ctrl(bio, BIO_C_SET_BUFF_SIZE, BUFFER_BYTES, 0)
-        bio = _bio_push(_bio_new_ssl(thread.context, False), bio)
+        bio = _bio_push(_create_tls_filter(thread, hello), bio)
     connection.bio = _bio_push(_bio_new(_bio_f_buffer()), bio)  # It keeps what follows a head.
     connection.descriptor, connection.sent_bytes, command.index = descriptor, 0, index
     _start_waiting(thread, connection, command, READING_HEAD)
