@@ -43,7 +43,7 @@ from fedkin.server.http.transfer_routes import TransferRoutes
 from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
-from fedkin.server.state.authentication import authenticate, is_admin_token
+from fedkin.server.state.authentication import authenticate, is_admin_token, try_authenticate
 from fedkin.server.state.storage_usage import StorageLimitError
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
@@ -133,8 +133,7 @@ class Application:
                 async with tokenless.allow_displacement(request):
                     response = await handler(request)
             else:
-                async with tokenless.allow_displacement(request):
-                    await self._authorize(request, route.access)
+                await self._authorize(request, route.access)
                 tokenless.remove_request(request)
                 response = await handler(request)
         except FedkinError as error:
@@ -160,9 +159,11 @@ class Application:
                 self._redirect_if_busy(request)
             if not is_serving and request.has_preference("failover"):
                 raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
-            request.caller = await authenticate(
-                self._node.context, federation, client_id, token, allow_admin=access == "client_or_admin"
-            )
+            arguments = self._node.context, federation, client_id, token, access == "client_or_admin"
+            if not (caller := try_authenticate(*arguments)):
+                async with self._tokenless[request.io_thread].allow_displacement(request):
+                    caller = await authenticate(*arguments)
+            request.caller = caller
             if request.caller.credential_generation is not None:
                 share = self._node.context.state.federations[federation].settings.share
                 request.federation = self.admission.register_request(federation, share)

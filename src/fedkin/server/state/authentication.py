@@ -35,9 +35,10 @@ def is_admin_token(config: NodeConfig, token: str) -> bool:
     return hmac.compare_digest(hash_token(token), config.admin_token_hash)
 
 
-async def authenticate(
+def try_authenticate(
     context: NodeContext, federation: str, client_id: str, token: str, allow_admin: bool
-) -> Caller:
+) -> Caller | None:
+    """Return None if this node's state rejects the credential, which may be newer than that state."""
     validate_name("federation", federation)
     validate_name("client_id", client_id)
     context.check_serving()
@@ -45,15 +46,21 @@ async def authenticate(
     try:
         caller = _find_caller(context, federation, client_id, token, is_admin)
     except (AuthenticationError, NotFoundError, UploadRefusedError):
-        # The credential may be newer than this node's state.
-        started_at = time.monotonic()
-        await context.ledger.wait_until_current()
-        caller = _find_caller(context, federation, client_id, token, is_admin)
-        caller = replace(caller, waited_s=time.monotonic() - started_at)
-    state = context.state.federations[federation]
-    if not is_admin or state.lifecycle.phase == "importing":
-        check_active(state)
+        return None
+    _check_phase(context, caller)
     return caller
+
+
+async def authenticate(
+    context: NodeContext, federation: str, client_id: str, token: str, allow_admin: bool
+) -> Caller:
+    if caller := try_authenticate(context, federation, client_id, token, allow_admin):
+        return caller
+    started_at = time.monotonic()
+    await context.ledger.wait_until_current()
+    is_admin = allow_admin and is_admin_token(context.config, token)
+    _check_phase(context, caller := _find_caller(context, federation, client_id, token, is_admin))
+    return replace(caller, waited_s=time.monotonic() - started_at)
 
 
 def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
@@ -73,6 +80,12 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
     if caller.credential_generation not in (None, client.credential_generation):
         raise AuthenticationError(f"the token of client {caller.client_id!r} was rotated or revoked")
     return runtime, client
+
+
+def _check_phase(context: NodeContext, caller: Caller) -> None:
+    federation = context.state.federations[caller.federation]
+    if caller.credential_generation is not None or federation.lifecycle.phase == "importing":
+        check_active(federation)
 
 
 def _find_caller(context: NodeContext, federation: str, client_id: str, token: str, is_admin: bool) -> Caller:
