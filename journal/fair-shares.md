@@ -1,0 +1,60 @@
+# Fair shares and assigned retry times
+
+## Problem
+
+A node had one queue limit and one retry schedule, and declined handshakes before it knew their federation. So one
+federation's overload gave the others a p99 of over a minute. A declined client guessed its delay, and nodes idled while
+a backlog remained.
+
+## Design
+
+- **Admission.** A request is refused if the queue would be full even with every other federation cut down to this one's
+  count for its share. Fixed quotas were rejected on paper: with 1,000 federations each is below one request, so a
+  federation with 5 requests would compete equally with one that has 200. Bytes and connections use the same test.
+- **Handshakes.** The library puts a hash of its federation into the ALPN list, which the I/O thread reads without
+  cryptography. Four bytes after the declining alert hold the client's retry time.
+- **Pacing.** Each federation has a virtual queue of up to 10 minutes at 1.25 times its measured rate, which predicts
+  2.25 attempts. Priority for returning clients was not built: it changes their order, but not the number of attempts.
+- **Storage.** Usage is the upload count minus the expired count, which takes one history lookup for each expiry.
+
+## Measurements
+
+`benchmarks/overload.py --factor 2 --duration 25 --small-federations 20`: three nodes on one core of a busy machine, with a
+peak of 183 to 199 syncs/s. One run each. The rates omit the small federations' tenth of the peak. The first row's
+latencies include the drain, and the others' only the overload. Admission and pacing were measured only together.
+
+| Version | Small: p50, p99 | Their attempts | Large: attempts | Goodput | Drain: time, rate |
+|---|---|---|---|---|---|
+| Before | 1.0, 77 s | 1.80 | 3.3 | 81% | 98 s, 41% |
+| Admission and pacing | 1.5, 2.3 s | 1.05 | 2.3 | 71% | 65 s, 61% |
+| Later, with shared rounds and continuous backups | 1.6, 3.4 s | 1.13 | 2.3 | 83% | 64 s, 59% |
+
+Two goals are missed: a p99 of 1 s, and a drain at the full rate. Neither cause is proven. Three nodes with three running
+rounds of 32 uploads hold 1.6 s of this core's work, which matches the p50 and which no order of the queue shortens. Retry
+times are spaced by the rate during the overload, and cannot be moved forward afterwards. Four times the capacity was not run.
+
+## Wrong guesses
+
+- A schedule that started at 100 syncs/s took 67 s for 60 s of work on a simulated node of 1,000 syncs/s. It now starts
+  at 1,000, and the first measurement replaces that.
+- A peer's disk usage is a heartbeat old, and so was the node's own. A disk of 20 MB filled its last 15% before the limit
+  applied. The node now reads its own usage for each upload.
+- An import keeps the source's ordinals but not its expired bytes, so a restored federation was charged 9 uploads for 2.
+  Imported uploads are now counted one by one.
+
+## The cost of a request
+
+CPU time of the whole event loop for each sync: one node, 1,000 parameters, keep-alive, three runs of 3,000 syncs.
+
+| Version | µs |
+|---|---|
+| A task and an `asyncio.timeout` for each request | 521, 477, 505 |
+| Authentication without the timeout | 380, 508, 511 |
+| Also a pool of long-lived tasks | 462, 400, 436 |
+
+The ranges overlap, so neither gain is established, and the pool was not kept. In py-spy, requests are half of the loop.
+Their largest parts are the two commands to the I/O thread (16% of the loop), the response's JSON (11%), the head (6%) and
+the lineage entries (6%). The next step is one write of all commands for each iteration of the loop.
+
+A client that prefers P-384 or P-521 and also has P-256 is asked for P-256. That costs it a round trip, and by earlier
+measurements saves the node about 2.5 ms. Removing the large groups would exclude clients that have no other.
