@@ -45,7 +45,7 @@ Weekly orders of the untrained model:
 ## Two regressions
 
 **The rise of a slow seller** from 1 to 6 units a day got an order of 26 for 42, where 0.4.0 gave 44: Poisson noise at the old level made its margin wide.
-The guard now multiplies each earlier step by `min(1, sqrt((v + exp(-h)) / (v + exp(-m))))`. Here `v = (_MIN_CHANGE / _NOISE_MULTIPLE)²`,
+An attempt multiplied each earlier step by `min(1, sqrt((v + exp(-h)) / (v + exp(-m))))`. Here `v = (_MIN_CHANGE / _NOISE_MULTIPLE)²`,
 `h = max(nearest, log_levels)`, and `m` is the mean of the step's two log weeks. Its Poisson minimum is `exp(-(nearest + log_levels) / 4)`.
 
 The table has the share of 20,000 Poisson products for which the guard applies after three weeks, and the mean absolute error of the level, in percent.
@@ -72,7 +72,7 @@ own type fell to 56 and 69%, where the test demands 70. So a launch of five week
 Both changes together, in two-week WAPE of the untrained model at 13 origins of 2 to 20 stores: M5 38.42 to 38.24, Favorita 8.88 to 8.86, Rossmann 3.86 unchanged,
 orange juice 44.48 to 44.52.
 
-**Signed steps were undone.** They forecast lumpy demand 7.5% too low, where a test permits 5%. The decaying launch is still open.
+**Both fixes were undone, so both regressions are open.** Scaled steps forecast lumpy demand 9% too low, and 7.5% with signed steps, where a test permits 5%. Scaling by the larger of a step's two weeks passes that test, but fails the pooling test of new stores.
 
 ## Design
 

@@ -41,7 +41,9 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
     log_levels = np.log1p(week_length * levels)
     ranked = np.sort(weeks[:, -week_count:])  # NaN is last, so `nearest` needs two observed weeks.
     nearest = log_levels.clip(ranked[:, 0], np.fmax(ranked[:, 1], ranked[:, -1]))
-    noise = _estimate_noise(weeks[:, :-week_count], log_levels, nearest)
+    steps = np.sort(np.abs(np.diff(weeks[:, :-week_count])))  # `nanquantile` would loop over the products.
+    ranks = (_STEP_QUANTILE * (~np.isnan(steps)).sum(axis=1)).astype(int)
+    noise = np.maximum(steps[np.arange(len(ranks)), ranks], np.exp(-np.maximum(nearest, log_levels) / 2))
     is_outdated = np.abs(nearest - log_levels) > np.maximum(_NOISE_MULTIPLE * noise, _MIN_CHANGE)
     is_outdated &= (last - levels) * (latest - levels) > _MIN_REMAINING_SHARE * np.square(latest - levels)
     # The mean of the latest weeks counts only as far as each of them confirms it.
@@ -49,16 +51,3 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
     ratios = (unit_sums + 0.5) / (exposure_sums * latest[:, None] + 0.5)
     ratios[~is_outdated] = ratios[:, -week_count:] = 1
     return np.asarray(ratios.repeat(week_length, axis=1), np.float32)
-
-
-def _estimate_noise(earlier_weeks: Floats, log_levels: Floats, nearest: Floats) -> Floats:
-    """Return by product the usual step between log weeks, for a change from `log_levels` to `nearest`."""
-    steps = np.abs(np.diff(earlier_weeks))
-    step_counts = (~np.isnan(steps)).sum(axis=1)
-    # The Poisson part of a step is smaller at a higher level.
-    min_variance = (_MIN_CHANGE / _NOISE_MULTIPLE) ** 2
-    variances = min_variance + np.exp(-np.maximum(nearest, log_levels))[:, None]
-    step_variances = min_variance + np.exp(-(earlier_weeks[:, 1:] + earlier_weeks[:, :-1]) / 2)
-    steps = np.sort(steps * np.sqrt(variances / step_variances).clip(max=1))
-    ranks = (_STEP_QUANTILE * step_counts).astype(int)  # `nanquantile` would loop over the products.
-    return np.asarray(np.maximum(steps[np.arange(len(ranks)), ranks], np.exp(-(nearest + log_levels) / 4)))
