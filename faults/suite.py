@@ -39,7 +39,7 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "faults": faults,
         "models": create_fault_run("large", 3, *large_load)
         | create_fault_run("fedamp", 7, "--weighting-rule=fedamp", "--syncs-per-s=50")
-        | create_fault_run("slice", 9, "--only=slice", "--faults=32", "--syncs-per-s=30"),
+        | create_fault_run("slice", 9, "--only=slice", "--syncs-per-s=30"),
         "transfers": create_scenario_run("move")
         | create_scenario_run("restore")
         | create_scenario_run("site-loss", 270),

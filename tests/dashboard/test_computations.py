@@ -175,7 +175,7 @@ async def test_long_history_with_gaps_is_searched_by_time_and_sampled_evenly():
         list_models=lambda _, __, maximum, limit: [each for each in models if each.version <= maximum][
             :limit
         ],
-        find_uploads=lambda upload_ids: [uploads[each] for each in upload_ids],
+        find_uploads=lambda upload_ids, _: [uploads[each] for each in upload_ids],
     )
     reader = HistoryReader(replica, "chain", Client("own", 0, "hash", 1, model=models[0]))
     for time_s in (0, 50, 51, 999, 1000, 1001, 1399, 5000):

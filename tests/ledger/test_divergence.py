@@ -262,6 +262,8 @@ def test_ledger_of_another_cluster_is_never_served():
         cluster.wipe_node(2)
         for path in other_cluster.get_data_directory(2).glob("ledger.sqlite*"):
             shutil.copy(path, cluster.get_data_directory(2))
+        # Without its history, the file would be replaced as damaged before any digest is compared.
+        shutil.copytree(*(each.get_data_directory(2) / "ledger-history" for each in (other_cluster, cluster)))
         cluster.start_node(2, wait=False)
         wait_until(lambda: not cluster.is_node_running(2), "the node stops", 30)
         assert cluster.get_log_path(2).read_text().count("node_serving") == 1
@@ -340,6 +342,7 @@ async def test_superseded_node_applies_the_whole_entry_before_it_exits(tmp_path)
     nodes[0].incarnation = 1
     node.config, node.archive, node.stale_reads = SimpleNamespace(node_index=0), Mock(), Mock()
     node.context = SimpleNamespace(incarnation=1, state=replica.state, registry=Mock())
+    node._catch_up = Mock()
     records = [IncarnationRecord(0, 1, 7), IncarnationRecord(1, nodes[1].incarnation, 8)]
     entry = encode_entry(bytes(16), list(map(msgspec.msgpack.encode, records)))
     initial_digest = replica.state.cluster.digest

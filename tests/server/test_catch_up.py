@@ -19,6 +19,10 @@ class Upload(NamedTuple):
     federation: str
 
 
+async def find_uploads(upload_ids):
+    return [Upload(each, "small" if each in SMALL_IDS else "large") for each in upload_ids]
+
+
 class RecordingCopier(FragmentCopier):
     def __init__(self):
         runtimes = {name: Mock(schema=Mock(size_bytes=size)) for name, size in SIZES_BYTES.items()}
@@ -26,11 +30,7 @@ class RecordingCopier(FragmentCopier):
             state=state.create_state(3),
             registry=SimpleNamespace(runtimes=runtimes),
             fragments=SimpleNamespace(is_full=False),
-            replica=SimpleNamespace(
-                find_uploads=lambda ids: [
-                    Upload(each, "small" if each in SMALL_IDS else "large") for each in ids
-                ]
-            ),
+            replica=SimpleNamespace(wait_for_uploads=find_uploads),
         )
         super().__init__(context, Mock(), Mock(), context.state.cluster.configuration)
         self.batches = []
