@@ -1,6 +1,7 @@
 """A receipt or lineage that is intact on some node is neither lost nor answered as expired."""
 
 import asyncio
+import sys
 import threading
 
 from fedkin.client.transfer import move_federation
@@ -8,6 +9,7 @@ from fedkin.ledger import lookups
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_parameters
+from tests.ledger.stored_history import SEAL_EVERY_ROW, count_models, flip_bit
 from tests.ledger.test_database_damage import create_replica
 from tests.server.test_side_failures import sync_model
 
@@ -45,3 +47,31 @@ def test_single_node_answers_expired_for_a_moved_model_whose_erased_input_has_ex
         destination.admin.update_settings("f", {"upload_retention_s": 1, "history_retention_s": 1})
         wait_until(lambda: client.send("GET", "/models/1/lineage").status != 200, "the receipt expires")
         client.send("GET", "/models/1/lineage").assert_error(410, "expired")
+
+
+def test_running_node_repairs_damaged_and_deleted_history_files_from_its_peers():
+    with LocalCluster(3, node_command=[sys.executable, "-c", SEAL_EVERY_ROW]) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        client, directory = RawClient.enroll(cluster, "f"), cluster.get_data_directory(0) / "ledger-history"
+        for sequence in (1, 2, 3):
+            sync_model(client, sequence)
+
+        def read_lineage():
+            response = client.send("GET", "/models/1/lineage")
+            assert response.status in (200, 503)
+            return response.status == 200 and response.json
+
+        expected = wait_until(read_lineage, "node 0 answers")
+        wait_until(lambda: count_models(directory.with_name("ledger.sqlite")) == 3, "it has a checkpoint")
+        wait_until(lambda: not any(directory.glob("*.journal")), "it has sealed its rows")
+        cluster.kill_node(0)
+        paths = [*directory.glob("*.models"), *directory.glob("*.uploads")]
+        for path in paths:
+            if path.suffix == ".models":
+                path.unlink()
+            else:
+                flip_bit(path, 100)
+        cluster.start_node(0)
+        assert wait_until(read_lineage, "node 0 answers again") == expected
+        wait_until(lambda: not any(path.exists() for path in paths), "the scrub finds the other files", 120)
+        assert not directory.with_name("damaged").exists()

@@ -16,7 +16,7 @@ _MAX_WAIT_FRACTION = 1 / 8
 class RowFilter:
     """For the rows of one table and one federation in a range of keys.
 
-    A receipt stays while it is current or pinned, or while a stored lineage may list it.
+    A receipt stays while it is current, or while a stored lineage may list it.
     """
 
     def __init__(self, view: View, federation_id: int, table: Table, first_key: int, last_key: int) -> None:
@@ -40,7 +40,7 @@ class RowFilter:
             upload_ids = rows["upload_id"]
             for position, input_ids in self._list_inputs():
                 keys[is_old & are_members(upload_ids, input_ids) & (keys < position)] = position
-            is_kept = policy.are_retained(rows) | are_members(upload_ids, policy.pinned_ids)
+            is_kept = policy.are_retained(rows)
             is_kept |= not self._view.has_all_models
             keys[is_old & is_kept] = max(self._view.position, horizon + 1)
         return keys

@@ -3,7 +3,6 @@
 Each step writes at most one piece of `MAX_PIECE_ROWS`, or the journal's rows, so it needs bounded space.
 """
 
-import math
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -28,8 +27,9 @@ MAX_JOURNAL_ROWS = 65_536
 MAX_PIECE_ROWS = 2**19
 MERGED_PIECE_COUNT = 8
 _MAX_PIECE_BYTES = 256 * 2**20
-_JOURNAL_EXPIRY_INTERVAL_S = 3600.0
-"""The journal is rewritten at least this often, which removes its expired rows."""
+_MIN_JOURNAL_EXPIRY_INTERVAL_S = 5.0
+_CHECKED_JOURNAL_ROWS_PER_S = 20
+"""It sets the interval at which the journal is rewritten if it has expired rows."""
 _NO_ERASURES: Mapping[bytes, Erasure] = {}
 
 
@@ -38,7 +38,8 @@ class HistoryMaintenance:
         self.last_error: str | None = None
         """Set by the caller of `run_step`."""
         self._store = store
-        self._journal_written_at_s = time.monotonic()
+        self._needs_new_journal = False
+        self._journal_checked_at_s = time.monotonic()
         self._purged_erasures: dict[str, Mapping[bytes, Erasure]] = {}
         """By the name of a piece, the erasures of which it has no row."""
         self._journal_erasures: dict[int, Mapping[bytes, Erasure]] = {}
@@ -51,7 +52,7 @@ class HistoryMaintenance:
         )
 
     def request_new_journal(self) -> None:
-        self._journal_written_at_s = -math.inf
+        self._needs_new_journal = True
 
     def run_step(self, *, has_space: bool = True, has_all_models: bool = True) -> bool:
         """Return whether there was work. Raises `OSError`, `sqlite3.Error` or `UnavailableError`.
@@ -132,12 +133,13 @@ class HistoryMaintenance:
         """Seal the federations with the most rows, until at most half of `MAX_JOURNAL_ROWS` remain."""
         view = change.view
         row_count = sum(chunk.row_count for chunk in view.chunks)
-        is_old = time.monotonic() - self._journal_written_at_s > _JOURNAL_EXPIRY_INTERVAL_S
-        if not (
-            row_count >= MAX_JOURNAL_ROWS or (row_count and is_old) or self._has_deleted_journal_rows(view)
-        ):
+        must_rewrite = (
+            row_count >= MAX_JOURNAL_ROWS or self._needs_new_journal or self._has_deleted_journal_rows(view)
+        )
+        interval_s = max(_MIN_JOURNAL_EXPIRY_INTERVAL_S, row_count / _CHECKED_JOURNAL_ROWS_PER_S)
+        if not must_rewrite and time.monotonic() - self._journal_checked_at_s < interval_s:
             return False
-        chunk = merge_chunks(view.chunks)
+        self._journal_checked_at_s, chunk = time.monotonic(), merge_chunks(view.chunks)
         groups = {table: group_by_federation(chunk.get_batch(table)) for table in (UPLOADS, MODELS)}
         row_counts = {
             federation_id: sum(
@@ -157,9 +159,10 @@ class HistoryMaintenance:
                     change.add_piece(table, batches)
                 else:
                     remaining[table.name] += batches
-        change.chunk = Chunk(*(concatenate_batches(table, remaining[table.name]) for table in groups))
-        self._journal_written_at_s = time.monotonic()
-        return True
+        chunk = Chunk(*(concatenate_batches(table, remaining[table.name]) for table in groups))
+        if must_rewrite or chunk.row_count < row_count:
+            change.chunk, self._needs_new_journal = chunk, False
+        return change.chunk is not None
 
     def _list_unpurged_pieces(self, view: View) -> list[Piece]:
         pieces = [

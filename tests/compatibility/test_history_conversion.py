@@ -1,0 +1,91 @@
+"""An earlier release's history answers during its conversion, which continues after a restart."""
+
+import contextlib
+import sqlite3
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from fedkin.ledger.database.damage import decode_row
+from fedkin.ledger.database.legacy_history import conversion
+from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.ledger.state import Model, Upload
+from tests.ledger.stored_history import run_maintenance
+from tests.ledger.test_database_damage import flip_last_bit
+from tests.ledger.test_replica import list_retained_ids, open_replica
+
+
+def extract_ledger(release, directory):
+    with tarfile.open(Path(__file__).with_name(f"{release}-nodes-1.tar.xz")) as archive:
+        for member in archive:
+            if (name := Path(member.name).name) in ("ledger.sqlite", "ledger.sqlite-wal"):
+                (directory / name).write_bytes(archive.extractfile(member).read())
+    return directory / "ledger.sqlite"
+
+
+def read_rows(path, source, row_type):
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        return [
+            decode_row(source, data, row_type) for (data,) in connection.execute(f"SELECT data FROM {source}")
+        ]
+
+
+CURRENT = "WHERE federation IN (SELECT name FROM federations)"
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+async def test_every_row_is_found_after_each_step_and_restart(tmp_path, monkeypatch, release):
+    path = extract_ledger(release, tmp_path)
+    uploads, models = (
+        read_rows(path, f"uploads {CURRENT}", Upload),
+        read_rows(path, f"models {CURRENT}", Model),
+    )
+    monkeypatch.setattr(conversion, "QUERIES_PER_STEP", 1)
+    monkeypatch.setattr(conversion, "ROWS_PER_QUERY", len(uploads) // 3)
+    step_count, has_work = 0, True
+    while has_work:
+        replica = open_replica(path, 1)
+        history = replica.database.history
+        assert await list_retained_ids(replica) == sorted(
+            each.upload_id for each in uploads if replica.state.is_retained(each)
+        )
+        for upload in uploads:
+            assert history.find_upload(upload.federation, upload.client_id, upload.sequence) == upload
+        for model in models:
+            client = replica.state.federations[model.federation].clients[model.client_id]
+            expected = [] if client.is_version_erased(model.version) else [model]
+            assert history.list_models(model.federation, model.client_id, model.version, 1) == expected
+        has_work = progress = history.store.view.manifest.unconverted_rows
+        while has_work and progress == history.store.view.manifest.unconverted_rows:
+            assert replica.database.history_maintenance.run_step()
+        replica.database.close()
+        step_count += 1
+    assert step_count > 3
+    assert not any(tmp_path.glob("ledger-history/*.sqlite*"))
+
+
+async def test_damaged_row_is_converted_to_a_range_that_needs_repair(tmp_path):
+    path = extract_ledger("0.4.0", tmp_path)
+    damaged, intact, *_ = read_rows(path, f"uploads {CURRENT}", Upload)
+    flip_last_bit(path, "uploads", f"upload_id = {damaged.upload_id}")
+    replica = open_replica(path, 1)
+    for _ in range(2):
+        assert replica.find_uploads([intact.upload_id]) == [intact]
+        with pytest.raises(DamagedPieceError):
+            replica.find_uploads([damaged.upload_id])
+        run_maintenance(replica)
+    (piece,) = replica.database.history.store.list_damaged_pieces()
+    assert piece.first_key == piece.last_key == damaged.upload_id
+
+
+async def test_latest_upload_whose_row_an_earlier_release_lost_is_retained_again(tmp_path):
+    (tmp_path / "intact").mkdir()
+    state = open_replica(extract_ledger("0.3.0", tmp_path / "intact"), 1).state
+    upload = next(c.upload for each in state.federations.values() for c in each.clients_by_index if c.upload)
+    with (
+        contextlib.closing(sqlite3.connect(path := extract_ledger("0.3.0", tmp_path))) as connection,
+        connection,
+    ):
+        connection.execute("DELETE FROM uploads WHERE upload_id = ?", (upload.upload_id,))
+    assert upload.upload_id in await list_retained_ids(open_replica(path, 1))

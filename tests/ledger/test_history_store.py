@@ -1,0 +1,220 @@
+"""The history gives the same answers from the journal and from pieces, and removes only what it may."""
+
+import contextlib
+import random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedkin.ledger.history import maintenance, piece_writer, transfer
+from fedkin.ledger.history.piece import DamagedPieceError, Piece
+from fedkin.ledger.history.rows import MODELS, UPLOADS
+from fedkin.ledger.records import CredentialChange, CredentialRecord, DeletionRecord, SettingsRecord
+from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.messages import FederationSettings
+from fedkin.server.maintenance.collection import Collector, find_garbage
+from tests.ledger.records import CLIENT_IDS, LedgerDriver
+from tests.ledger.stored_history import (
+    count_models,
+    count_uploads,
+    flip_bit,
+    read_stored_rows,
+    run_maintenance,
+)
+from tests.ledger.test_erasure import change_token, create_next_upload, erase_client
+from tests.ledger.test_lifecycle import create_federation_record
+from tests.ledger.test_replica import add_syncs, list_retained_ids, open_replica
+
+
+@pytest.fixture(autouse=True)
+def use_small_pieces(monkeypatch):
+    monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", 8)
+    monkeypatch.setattr(maintenance, "MERGED_PIECE_COUNT", 3)
+    monkeypatch.setattr(piece_writer, "ROWS_PER_BLOCK", {"uploads": 5, "models": 3})
+
+
+def sync_client(driver, generator, client_id):
+    uploads = [
+        driver.federation.clients[each].upload
+        for each in generator.sample(CLIENT_IDS, generator.randrange(4))
+    ]
+    record = create_next_upload(
+        driver, client_id, neighbor_upload_ids=[each.upload_id for each in uploads if each]
+    )
+    weights = np.array([generator.random() for _ in range(len(record.blend.weights) // 8)])
+    blend = replace(record.blend, digest=generator.randbytes(32).hex(), weights=weights.tobytes())
+    return driver.apply(replace(record, blend=blend))
+
+
+async def create_history(path, sync_count):
+    """Return a replica with one piece of each table, and the outcomes of its syncs."""
+    replica, generator = open_replica(path), random.Random(0)
+    driver = LedgerDriver(3, replica.machine)
+    outcomes = [sync_client(driver, generator, generator.choice(CLIENT_IDS)) for _ in range(sync_count)]
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    return replica, driver, outcomes
+
+
+def assert_has_sync(history, outcome):
+    upload, model = outcome.upload, outcome.model
+    assert history.find_upload("f", upload.client_id, upload.sequence) == upload
+    assert history.find_uploads([upload.upload_id]) == [upload]
+    assert history.list_models("f", model.client_id, model.version, 1) == [model]
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_answers_match_the_log_across_seals_merges_expiry_erasures_and_restarts(tmp_path, seed):
+    generator, replica = random.Random(seed), open_replica(path := tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine, upload_retention_s=6, history_retention_s=40)
+    outcomes = []
+    for step in range(80):
+        for client_id in generator.choices(CLIENT_IDS, [30, 30, 3, 1], k=generator.randrange(5)):
+            outcomes.append(sync_client(driver, generator, client_id))
+        if step % 30 == 29:
+            erase_client(driver, "a")
+            change_token(driver, "a", "hash")
+        driver.advance_time(2)
+        await replica.write_checkpoint()
+        run_maintenance(replica)
+        if step % 17 == 16:
+            replica.database.close()
+            driver.machine = (replica := open_replica(path)).machine
+        history, retention = replica.database.history, driver.federation.retention
+        uploads = [each.upload for each in outcomes]
+        assert await list_retained_ids(replica) == [
+            each.upload_id for each in uploads if replica.state.is_retained(each)
+        ]
+        for upload in uploads[step % 3 :: 3]:
+            if upload.round_id > retention.receipt_horizon or replica.state.is_retained(upload):
+                assert history.find_upload("f", upload.client_id, upload.sequence) == upload
+        for client_id in CLIENT_IDS:
+            client = driver.federation.clients[client_id]
+            expected = [
+                model
+                for model in filter(None, (each.model for each in reversed(outcomes)))
+                if model.client_id == client_id
+                and model.round_id > retention.history_horizon
+                and not client.is_version_erased(model.version)
+            ]
+            assert history.list_models("f", client_id, client.version, 1000) == expected
+            input_ids = sorted({upload_id for model in expected for upload_id in model.get_upload_ids()})
+            assert [each.upload_id for each in history.find_uploads(input_ids, "f")] == input_ids
+    assert max(count_models(path), count_uploads(path)) < len(outcomes) / 2
+
+
+@pytest.mark.parametrize("max_journal_rows", [8, 1000])
+async def test_erasure_leaves_no_lineage_in_any_file(tmp_path, monkeypatch, max_journal_rows):
+    monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", max_journal_rows)
+    replica, driver, outcomes = await create_history(tmp_path / "ledger", 60)
+
+    def count_stored_digests():
+        content = b"".join(path.read_bytes() for path in (tmp_path / "ledger-history").iterdir())
+        models = (each.model for each in outcomes if each.model.client_id == "a")
+        return sum(bytes.fromhex(model.blend.digest) in content for model in models)
+
+    erase_client(driver, "a")
+    await replica.write_checkpoint()
+    assert count_stored_digests() > 5
+    assert not replica.database.history_maintenance.is_purged()
+    run_maintenance(replica)
+    assert (count_stored_digests(), replica.database.history_maintenance.is_purged()) == (0, True)
+    for outcome in outcomes:
+        if outcome.model.client_id != "a":
+            assert_has_sync(replica.database.history, outcome)
+
+
+async def test_import_under_a_deleted_name_neither_reads_nor_finds_the_old_history(tmp_path):
+    replica, driver, outcomes = await create_history(path := tmp_path / "ledger", 30)
+    old_paths = [piece.path for piece in replica.database.history.store.view.list_pieces()]
+    for old_path in old_paths:
+        old_path.write_bytes(b"unreadable")
+    driver.apply(DeletionRecord("f"))
+    driver.apply(create_federation_record(driver, "f", source_id="backup"))
+    assert await replica.write_checkpoint()
+    for each in replica, open_replica(path):
+        assert each.database.history.find_upload("f", outcomes[0].upload.client_id, 1) is None
+        assert await list_retained_ids(each) == []
+    run_maintenance(replica)
+    assert len(old_paths) == 2
+    assert not any(each.exists() for each in old_paths)
+
+
+@pytest.mark.parametrize("table", [UPLOADS, MODELS], ids=lambda table: table.name)
+async def test_flipped_bit_changes_no_answer_and_is_repaired_from_a_peer(tmp_path, table):
+    peer, driver, outcomes = await create_history(tmp_path / "peer", 12)
+    keys = np.frombuffer(b"".join(each.upload.attempt_id for each in outcomes), "V16")
+    replica, generator = open_replica(path := tmp_path / "ledger"), random.Random(0)
+    for position, record in enumerate(driver.log, 1):
+        replica.machine.apply(position, record)
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    for _ in range(100):
+        replica.database.close()
+        history = (replica := open_replica(path)).database.history
+        (piece,) = history.store.view.pieces[driver.federation.federation_id, table.name]
+        flip_bit(piece.path, generator.randrange(piece.info.size_bytes), generator.randrange(8))
+        for outcome in outcomes:
+            with contextlib.suppress(UnavailableError):
+                assert_has_sync(history, outcome)
+        with contextlib.suppress(UnavailableError):
+            assert not len(find_garbage(history, keys, 2**40))
+        with pytest.raises(DamagedPieceError):
+            piece.verify_file()
+        ranges = transfer.list_damaged_ranges(piece)
+        paths = [tmp_path / f"patch-{index}" for index in range(len(ranges))]
+        for (first_key, last_key), patch_path in zip(ranges, paths, strict=True):
+            store = peer.database.history.store
+            transfer.export_piece(store, piece.info.federation_id, table, first_key - 1, last_key, patch_path)
+        transfer.repair_piece(history.store, piece, ranges, paths)
+        assert not history.store.damaged_names
+        assert read_stored_rows(path, table).tobytes() == read_stored_rows(tmp_path / "peer", table).tobytes()
+
+
+async def test_files_of_an_uncommitted_checkpoint_or_seal_are_ignored_and_removed(tmp_path):
+    replica, driver, outcomes = await create_history(path := tmp_path / "ledger", 2)
+    (journal_path,) = (tmp_path / "ledger-history").iterdir()
+    with journal_path.open("ab") as file:
+        file.write(b"torn" * 10)
+    (orphan_path := journal_path.with_suffix(".models")).write_bytes(b"torn")
+    driver.machine = (replica := open_replica(path)).machine
+    outcomes.append(sync_client(driver, random.Random(1), "a"))
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    assert not orphan_path.exists()
+    for outcome in outcomes:
+        assert_has_sync(open_replica(path).database.history, outcome)
+
+
+async def test_collection_reads_only_the_federation_whose_uploads_have_expired(tmp_path, monkeypatch):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine)
+    driver.apply(create_federation_record(driver, "g"))
+    driver.apply(CredentialRecord("g", [CredentialChange("a", 0, "hash")]))
+    driver.apply(SettingsRecord("g", 1, FederationSettings(upload_retention_s=2)))
+    uploads = []
+    for sequence in range(1, 11):
+        add_syncs(driver, [sequence])
+        uploads.append(driver.apply(driver.create_upload("a", sequence, federation="g")).upload)
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    deleted_keys, read_ids = set(), set()
+
+    class Fragments:
+        def delete_keys(self, keys):
+            deleted_keys.update(key[1:] for key in keys.tolist())
+
+    def read_block(piece, *arguments, original=Piece.read_block):
+        read_ids.add(piece.info.federation_id)
+        return original(piece, *arguments)
+
+    monkeypatch.setattr(Piece, "read_block", read_block)
+    collector = Collector(replica, Fragments())
+    for expected_count in 9, 1:  # The latest upload stays pinned until the next one.
+        driver.advance_time(20)
+        await replica.write_checkpoint()
+        assert collector.delete_expired_keys() == expected_count
+        driver.apply(driver.create_upload("a", 11, federation="g"))
+    assert deleted_keys == {upload.attempt_id[1:] for upload in uploads}
+    assert read_ids == {replica.state.federations["g"].federation_id}
