@@ -170,6 +170,17 @@ class Injector:
         yield
 
     @contextmanager
+    def damage_history(self, nodes: list[int]) -> Iterator[None]:
+        """Flip a bit in each history file of running nodes, whose scrub must find it."""
+        for index in nodes:
+            for path in self.cluster.get_data_directory(index).glob("ledger-history/*.*"):
+                with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                    offset = os.fstat(file.fileno()).st_size // 2
+                    data = bytes(byte ^ 1 for byte in os.pread(file.fileno(), 1, offset))
+                    os.pwrite(file.fileno(), data, offset)
+        yield
+
+    @contextmanager
     def tear_tail(self, nodes: list[int]) -> Iterator[None]:
         """Kill the nodes, then replace the synced end of their newest segment with random bytes."""
         with self.kill(nodes):

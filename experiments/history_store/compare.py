@@ -1,6 +1,6 @@
 """Stores the same syncs in SQLite files partitioned by time, in RocksDB and in LMDB.
 
-The rows get a compact encoding, and its time is not counted. `benchmarks/age.py` measures the node's own store.
+The rows get a compact encoding, and its time is not counted. `benchmarks/age.py` measures the node.
 """
 
 import argparse

@@ -16,8 +16,8 @@ _MAX_NEIGHBOR_COUNT = 4096
 _ROW_COUNT = struct.Struct("<H")
 _INTEGERS_HEADER = struct.Struct("<qBBI")
 """The minimum, the number of low zero bits, the bytes for each value, and the size of the compressed part."""
-_COMPRESSED_PLANE_COUNT = 2
-"""Only the highest bytes of a value are predictable."""
+_COMPRESSED_PLANE_COUNT = 1
+"""The lower bytes of a value are nearly random. See journal/history-store.md."""
 
 
 def encode_block(batch: Batch) -> bytes:
