@@ -104,6 +104,23 @@ async def test_answers_match_the_log_across_seals_merges_expiry_erasures_and_res
     assert max(count_models(path), count_uploads(path)) < len(outcomes) / 2
 
 
+async def test_export_omits_expired_receipts_before_their_removal_and_keeps_inputs(tmp_path):
+    replica = open_replica(path := tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine, upload_retention_s=2, history_retention_s=60)
+    _, pinned, _ = (driver.apply(create_next_upload(driver, each)).upload for each in "aba")
+    await replica.write_checkpoint()
+    driver.advance_time(50)
+    driver.apply(create_next_upload(driver, "a", neighbor_upload_ids=[pinned.upload_id]))
+    for client_id in "ab":
+        driver.apply(create_next_upload(driver, client_id))
+    driver.advance_time(30)
+    await replica.write_checkpoint()
+    assert pinned.round_id <= driver.federation.retention.receipt_horizon and count_uploads(path) == 6
+    for limit in 1, 100:
+        uploads = replica.database.history.list_uploads("f", 0, 100, limit)
+        assert [each.upload_id for each in uploads] == [pinned.upload_id, 4, 5, 6][:limit]
+
+
 @pytest.mark.parametrize("max_journal_rows", [8, 1000])
 async def test_erasure_leaves_no_lineage_in_any_file(tmp_path, monkeypatch, max_journal_rows):
     monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", max_journal_rows)

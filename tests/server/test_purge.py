@@ -29,10 +29,11 @@ class PurgingNode:
 
     def __init__(self, directory, **options):
         self.cluster = SimpleNamespace(position=0, deleted_federations=[], erasure_count=0)
+        self.replica = Mock(synced_attempt_horizon=1, history_gap=None)
         context = SimpleNamespace(
             config=SimpleNamespace(data_path=directory),
             state=SimpleNamespace(cluster=self.cluster),
-            replica=Mock(synced_attempt_horizon=1),
+            replica=self.replica,
         )
         self.purge, self.pass_count, self.results = purge.Purge(context, **options), 0, asyncio.Queue()
 
@@ -120,6 +121,21 @@ async def test_purge_waits_for_a_snapshot_transfer(node, tmp_path):
     await asyncio.sleep(0.3)
     assert node.get_state() == "pending"
     path.unlink()
+    await wait_for_condition(lambda: node.get_state() == "finished")
+
+
+async def test_purge_waits_for_a_copy_of_the_history_and_reports_its_damage(node):
+    maintenance = node.replica.database.history_maintenance
+    node.replica.history_gap, node.cluster.erasure_count = object(), 1
+    maintenance.describe_failure.return_value = None
+    node.results.put_nowait(True)
+    await wait_for_condition(lambda: maintenance.describe_failure.call_count > 3)
+    assert node.get_state() == "pending"
+    maintenance.is_purged.return_value, maintenance.describe_failure.return_value = False, "damaged"
+    node.replica.history_gap = None
+    await wait_for_condition(lambda: maintenance.is_purged.call_count > 3)
+    assert node.get_state() == "failing"
+    maintenance.is_purged.return_value = True
     await wait_for_condition(lambda: node.get_state() == "finished")
 
 

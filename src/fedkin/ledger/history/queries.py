@@ -7,6 +7,8 @@ from operator import attrgetter
 import msgspec
 import numpy as np
 
+from fedkin.ledger.history.expiry import RowFilter
+from fedkin.ledger.history.piece_writer import iterate_blocks
 from fedkin.ledger.history.rows import (
     MAX_KEY,
     MODELS,
@@ -106,7 +108,14 @@ class History:
         )
 
     def list_uploads(self, federation: str, after_id: int, last_id: int, limit: int) -> list[Upload]:
-        return create_uploads(federation, self.list_rows(federation, after_id, last_id, limit))
+        """As `list_rows`, without the expired receipts that this node has not removed yet."""
+
+        def read_rows(view: View) -> Rows:
+            batches = _iterate_range(view, federation, UPLOADS, after_id, last_id)
+            pages = iterate_blocks(UPLOADS, batches, limit)
+            return _take_uploads((_remove_expired_receipts(view, each) for each in pages), limit)
+
+        return create_uploads(federation, self.store.read_view(read_rows))
 
     def find_expiry_keys(self, federation: str, upload_ids: Sequence[int]) -> dict[int, int]:
         """Return by id the `expiry_key` of the uploads whose bytes have expired."""
@@ -175,6 +184,14 @@ def _iterate_range(
 ) -> Iterator[Batch]:
     for federation_id in _select_ids(view, federation):
         yield from merge_sources(table, view.list_sources(federation_id, table), after_key, last_key)
+
+
+def _remove_expired_receipts(view: View, batch: Batch) -> Batch:
+    """`batch` has sorted rows of one federation."""
+    view = replace(view, has_all_models=not (view.has_gap or view.earlier_history))
+    first, last = batch.rows[[0, -1]]
+    row_filter = RowFilter(view, int(first["federation_id"]), UPLOADS, first["upload_id"], last["upload_id"])
+    return next(row_filter.filter_batches([batch]))
 
 
 def _find_rows(view: View, federation_ids: list[int], upload_ids: Integers) -> Rows:
