@@ -16,7 +16,9 @@ from faults.shaped_link import DOWN, UP, ShapedLink
 from fedkin.client.http.link import Link
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.http.partial_bodies import PartialBodies
+from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, single_node
+from tests.http.raw_client import read_metrics
 
 __all__ = ["create_federation", "single_node"]
 
@@ -188,6 +190,31 @@ def test_half_open_upload_is_continued_only_with_its_own_prefix(federation):
     status, _, receipt = send_request(federation, "PUT", "/uploads/1", headers, body[20_000:])
     assert (status, json.loads(receipt)["digest"]) == (200, compute_digest(payload))
     assert json.loads(send_request(federation, "GET", "/uploads/1/partial")[2])["offset"] == 0
+
+
+def test_erasure_drops_saved_and_unfinished_bodies_of_its_client(single_node, federation):
+    body = bytes(Schema.from_parameters(draw_parameters(1)).size_bytes)
+    port, size_name = urlsplit(single_node.endpoints[0]).port, "fedkin_partial_body_bytes"
+
+    def start_upload(sequence):
+        connection = socket.create_connection(("127.0.0.1", port), 60)
+        head = (
+            f"PUT /v1/federations/{federation.name}/clients/a/uploads/{sequence} HTTP/1.1\r\n"
+            f"Authorization: Bearer {federation.get_credentials().token}\r\nExpect: 100-continue\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n"
+        )
+        connection.sendall(head.encode() + body[:20_000])
+        assert connection.recv(25) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        return connection
+
+    other_bytes = read_metrics(single_node)[size_name]
+    with start_upload(1), start_upload(2) as unfinished:
+        assert json.loads(send_request(federation, "GET", "/uploads/1/partial")[2])["offset"] == 20_000
+        single_node.admin.erase_client(federation.name, "a", confirm="a")
+        wait_until(lambda: read_metrics(single_node)[size_name] <= other_bytes, "the saved body is dropped")
+        unfinished.shutdown(socket.SHUT_WR)
+        assert unfinished.recv(12) == b"HTTP/1.1 503"
+    assert read_metrics(single_node)[size_name] <= other_bytes
 
 
 async def test_partial_bodies_are_bounded_and_expire():

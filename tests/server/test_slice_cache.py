@@ -1,3 +1,4 @@
+import asyncio
 import random
 import resource
 from concurrent.futures import ThreadPoolExecutor
@@ -125,6 +126,24 @@ def test_displaced_slices_stay_for_retries_until_their_slots_are_needed():
     assert node.is_cached(displaced)
     node.run_traffic(2)
     assert not node.is_cached(displaced)
+
+
+def test_target_from_before_a_burst_evicts_no_displaced_slice():
+    node = CachingNode()
+    node.caches.update_target()
+    displaced, _ = (node.commit_upload(node.store_upload("a")) for _ in range(2))
+    asyncio.run(node.caches.check_size(is_target_due=False))
+    assert node.is_cached(displaced)
+
+
+def test_erasure_evicts_displaced_slices_below_the_target():
+    node = CachingNode()
+    displaced, latest = (node.commit_upload(node.store_upload("a")) for _ in range(2))
+    node.driver.machine.state.cluster.erasure_count += 1
+    for _ in range(0, int(MAX_ATTEMPT_AGE_S) + 10, 2):
+        node.limit_size()
+        node.driver.advance_time(2)
+    assert list(map(node.is_cached, [displaced, latest])) == [False, True]
 
 
 def test_slices_of_unknown_federations_and_layouts_are_evicted_below_the_target():

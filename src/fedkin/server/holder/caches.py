@@ -5,6 +5,7 @@ and later attempts that can still commit. The others stay for retries until the 
 """
 
 import asyncio
+import itertools
 import resource
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -62,7 +63,9 @@ class SliceCaches:
         self._context = context
         self._formats = WeakKeyDictionary[FederationRuntime, dict[tuple[int, int, int], SliceFormat]]()
         self._target_bytes = self.max_bytes
-        self._deleted_count = 0
+        self._deleted_count = self._scanned_put_count = 0
+        self._erasure_count, self._erased_at, self._purged_position = 0, 0, 0
+        """`_erased_at` is that of a pending purge. Displaced slices before `_purged_position` are evicted."""
         self._owners: set[tuple[int, int]] = set()
         """The federation id and the layout tag of everything that the cache may hold."""
 
@@ -120,7 +123,7 @@ class SliceCaches:
             await asyncio.to_thread(self._warm_slices, runtime, configuration, uploads)
 
     def update_target(self) -> bool:
-        """Derive the target size from the latest uploads. Return whether a federation or layout has ended."""
+        """Derive the target size from the latest uploads. Return whether slices must leave in any case."""
         latest_bytes, max_slice_size, owners = 0, 0, set()
         for configuration in self.list_configurations():
             for runtime in list(self._context.registry.runtimes.values()):
@@ -137,31 +140,44 @@ class SliceCaches:
         deleted_count = len(self._context.state.cluster.deleted_federations)
         has_ended = not self._owners <= owners or deleted_count != self._deleted_count
         self._owners, self._deleted_count = owners, deleted_count
-        return has_ended
+        return self._follow_erasures() or has_ended
 
     def evict_displaced_slices(self) -> None:
         """Evict the slices of unknown federations and layouts, and displaced ones above the target."""
         entries = self.cache.copy_entries()
         is_known, is_live = self._classify_entries(entries)
+        is_known &= is_live | (_get_start_positions(entries["key"]) >= self._purged_position)
         displaced = entries[is_known & ~is_live]
         displaced = displaced[np.argsort(displaced["use_tick"])]
         excess_bytes = entries["size"][is_known].sum() - (1 - _EVICTED_FRACTION) * self._target_bytes
         self.cache.evict_keys(entries["key"][~is_known])
         self.cache.evict_keys(displaced["key"][displaced["size"].cumsum() - displaced["size"] < excess_bytes])
 
+    async def check_size(self, *, is_target_due: bool) -> None:
+        """A scan needs a current target: one from before a burst would evict the inputs of its models."""
+        if (is_target_due or self._exceeds_target()) and (self.update_target() or self._exceeds_target()):
+            self._scanned_put_count = self.cache.put_count
+            await asyncio.to_thread(self.evict_displaced_slices)
+            # Live slices above the target, as in a first burst, must not cause a scan at each tick.
+            next_bytes = min(int((1 + _EVICTED_FRACTION) * self.size_bytes), self.max_bytes)
+            self._target_bytes = max(self._target_bytes, next_bytes)
+
     async def _limit_size(self) -> None:
-        scanned_put_count = 0
-        while True:
-            has_ended = self.update_target()
-            for _ in range(2 * DEAD_TICK_COUNT):
-                has_grown = self.cache.put_count > scanned_put_count
-                if has_ended or (has_grown and self.size_bytes > self._target_bytes):
-                    has_ended, scanned_put_count = False, self.cache.put_count
-                    await asyncio.to_thread(self.evict_displaced_slices)
-                    # Live slices above the target, as in a first burst, must not cause a scan at each tick.
-                    next_bytes = min(int((1 + _EVICTED_FRACTION) * self.size_bytes), self.max_bytes)
-                    self._target_bytes = max(self._target_bytes, next_bytes)
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        for tick in itertools.count():
+            await self.check_size(is_target_due=tick % (2 * DEAD_TICK_COUNT) == 0)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _follow_erasures(self) -> bool:
+        """Return True once no attempt from before an erasure can commit, so that its slices are displaced."""
+        cluster = self._context.state.cluster
+        if not self._erased_at and cluster.erasure_count != self._erasure_count:
+            self._erasure_count, self._erased_at = cluster.erasure_count, cluster.position
+        if is_due := 0 < self._erased_at < cluster.attempt_horizon:
+            self._purged_position, self._erased_at = self._erased_at + 1, 0
+        return is_due
+
+    def _exceeds_target(self) -> bool:
+        return self.cache.put_count > self._scanned_put_count and self.size_bytes > self._target_bytes
 
     def _classify_entries(self, entries: NDArray[np.void]) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         """Return whether each entry's federation and layout exist, and whether it is live if they do."""

@@ -8,7 +8,6 @@ from typing import TypeAlias
 
 import msgspec
 import numpy as np
-from prometheus_client import Counter
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, Call, PeerError, Peers, ReplyT
 from fedkin.compiled.memory import Integers, copy_ranges
@@ -34,8 +33,6 @@ FragmentReply: TypeAlias = tuple[list[int], list[Bytes]]
 ReadOldPayloads: TypeAlias = Callable[
     [NodeContext, "UploadReader", Sequence[Upload]], Awaitable[list[Bytes | FedkinError]]
 ]
-
-_DECODES = Counter("fedkin_decoded_uploads", "Uploads that this node has put together from fragments.")
 
 
 class UploadLostError(ExpiredError):
@@ -139,7 +136,6 @@ class UploadReader:
         ):
             await asyncio.gather(*map(fetch_from_node, requests, requests.values()))
         decoded = await asyncio.to_thread(received.decode_symbols, symbols)
-        _DECODES.inc(int(np.count_nonzero(decoded.sizes)))
         return decoded, received.are_all_answered().tolist()
 
     def rank_sources(self, nodes: Iterable[int]) -> list[int]:

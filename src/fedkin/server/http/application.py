@@ -74,12 +74,13 @@ class Application:
         self.admission.publish_federation = self._handshakes.update_federation
         quota = UploadQuota(config.client_upload_bytes_per_day)
         self.quota_file = QuotaFile(quota, config.data_path)
+        self._client_routes = ClientRoutes(node, self.admission, quota)
         self._dashboard = DashboardRoutes(node)
         monitoring_routes = MonitoringRoutes(node, self.admission, lambda: self._router)
         self._monitoring_router = Router([monitoring_routes])
         self._router = Router(
             [
-                ClientRoutes(node, self.admission, quota),
+                self._client_routes,
                 AdminRoutes(node),
                 TransferRoutes(node),
                 ArchiveRoutes(node),
@@ -198,6 +199,7 @@ class Application:
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
             delay_s = self.admission.get_queue_delay_s("upload") + loop_delay_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
+            self._client_routes.handle_tick()
             for federation, count in self._handshakes.exchange_counts(self._has_idle_peer()).items():
                 self._node.usage.record_refusals(federation.name, count)
 

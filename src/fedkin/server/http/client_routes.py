@@ -1,6 +1,7 @@
 """The routes of one client: uploads, models and lineages."""
 
 import contextlib
+import functools
 import time
 from collections.abc import Hashable, Iterator
 
@@ -9,6 +10,7 @@ import msgspec
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.differences import BASE_HEADER, CONTENT_CODING, Base
 from fedkin.protocol.errors import (
+    FedkinError,
     InvalidRequestError,
     ModelPendingError,
     OutcomeUnknownError,
@@ -41,6 +43,15 @@ class ClientRoutes:
         self._quota = quota
         self._bases = differences.BaseLoader(node)
         self._partial_bodies = PartialBodies(int(MEMORY_FRACTION * node.config.max_admitted_bytes))
+        self._purge_count = 0
+        self._endpoints_header: tuple[str, str] | None = None
+
+    def handle_tick(self) -> None:
+        """Call it for each heartbeat."""
+        self._endpoints_header, cluster = None, self._node.context.state.cluster
+        if (purge_count := len(cluster.deleted_federations) + cluster.erasure_count) != self._purge_count:
+            self._purge_count = purge_count
+            self._partial_bodies.remove_unauthorized_bodies()
 
     @route("PUT", CLIENT_PATH + "/uploads/{sequence}", "client", Receipt | bytes, bytes, query=("return",))
     async def put_upload(self, request: Request) -> Response:
@@ -167,13 +178,23 @@ class ClientRoutes:
         schema, client_key = request.caller.schema, _get_client_key(request.caller)
         coding = CONTENT_CODING if base else "identity"
         extra_bytes = differences.EXTRA_PAYLOAD_COUNT * schema.size_bytes if base else 0
+        is_authorized = functools.partial(self._is_authorized, request.caller)
         try:
-            body = await self._partial_bodies.receive_body(request, client_key, sequence, coding, extra_bytes)
+            body = await self._partial_bodies.receive_body(
+                request, client_key, sequence, coding, extra_bytes, is_authorized
+            )
         except UploadTooLargeError as error:
             raise UploadTooLargeError(f"{error}{schema.upload_hint}") from None
         return (
             await differences.decode_body(base, body) if base and differences.is_difference(request) else body
         )
+
+    def _is_authorized(self, caller: Caller) -> bool:
+        try:
+            get_client(self._node.context, caller)
+        except FedkinError:
+            return False
+        return True
 
     def _find_named_receipt(self, request: Request, sequence: int) -> Receipt | None:
         """Return the receipt if `Fedkin-Digest` names the client's latest upload."""
@@ -251,7 +272,9 @@ class ClientRoutes:
         ]
 
     def _create_endpoints_header(self) -> tuple[str, str]:
-        return "fedkin-endpoints", ",".join(self._node.get_healthy_endpoints())
+        if not self._endpoints_header:
+            self._endpoints_header = "fedkin-endpoints", ",".join(self._node.get_healthy_endpoints())
+        return self._endpoints_header
 
 
 def _matches_etag(condition: str, etag: str) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 from fedkin.protocol.errors import UploadRefusedError
@@ -20,6 +20,7 @@ MEMORY_FRACTION = 1 / 8
 class _PartialBody(NamedTuple):
     sequence: int
     content: bytes
+    is_authorized: Callable[[], bool]
     expiry: asyncio.TimerHandle
 
 
@@ -34,9 +35,18 @@ class PartialBodies:
         self.size_bytes = 0
 
     async def receive_body(
-        self, request: Request, client_key: Hashable, sequence: int, coding: str, extra_bytes: int
+        self,
+        request: Request,
+        client_key: Hashable,
+        sequence: int,
+        coding: str,
+        extra_bytes: int,
+        is_authorized: Callable[[], bool],
     ) -> memoryview:
-        """Return the whole body, of which `request` has the part from `Upload-Offset`."""
+        """Return the whole body, of which `request` has the part from `Upload-Offset`.
+
+        An interrupted one is kept while `is_authorized` holds, which an erasure of its client ends.
+        """
         prefix = b""
         if request.headers.get(OFFSET_HEADER, "0") != "0":
             prefix = await self._find_named_prefix(request, client_key, sequence)
@@ -49,7 +59,7 @@ class PartialBodies:
             if self._receiving.get(key) is request:
                 del self._receiving[key]
             if request.partial_body:
-                self.save_body(client_key, sequence, request.partial_body)
+                self.save_body(client_key, sequence, request.partial_body, is_authorized)
                 request.partial_body = None
             if self._ends and (end := self._ends.pop(request, None)):
                 end.set()
@@ -64,15 +74,26 @@ class PartialBodies:
             await self._ends.setdefault(request, asyncio.Event()).wait()
         return await _describe_content(self._get_content(client_key, sequence))
 
-    def save_body(self, client_key: Hashable, sequence: int, content: memoryview) -> None:
-        if not MIN_PARTIAL_BYTES <= len(content) <= self._max_size_bytes:
+    def remove_unauthorized_bodies(self) -> None:
+        for client_key in [key for key, body in self._bodies.items() if not body.is_authorized()]:
+            self._remove_body(client_key)
+
+    def save_body(
+        self,
+        client_key: Hashable,
+        sequence: int,
+        content: memoryview,
+        is_authorized: Callable[[], bool] = lambda: True,
+    ) -> None:
+        if not MIN_PARTIAL_BYTES <= len(content) <= self._max_size_bytes or not is_authorized():
             return
         self._remove_body(client_key)
         while self.size_bytes + len(content) > self._max_size_bytes:
             self._remove_body(next(iter(self._bodies)))
         expiry = asyncio.get_running_loop().call_later(self._retention_s, self._remove_body, client_key)
-        self._bodies[client_key] = _PartialBody(sequence, bytes(content), expiry)
+        self._bodies[client_key] = _PartialBody(sequence, bytes(content), is_authorized, expiry)
         self.size_bytes += len(content)
+        metrics.PARTIAL_BODY_BYTES.set(self.size_bytes)
 
     async def _find_named_prefix(self, request: Request, client_key: Hashable, sequence: int) -> bytes:
         partial = await _describe_content(content := self._get_content(client_key, sequence))
@@ -93,6 +114,7 @@ class PartialBodies:
         if body := self._bodies.pop(client_key, None):
             body.expiry.cancel()
             self.size_bytes -= len(body.content)
+            metrics.PARTIAL_BODY_BYTES.set(self.size_bytes)
 
 
 async def _describe_content(content: bytes) -> PartialUpload:

@@ -28,6 +28,7 @@ DIFFERENCES = Counter(
     ["result"],
 )
 RESUMED_UPLOADS = Counter("fedkin_resumed_uploads", "Requests that continued an interrupted body.")
+PARTIAL_BODY_BYTES = Gauge("fedkin_partial_body_bytes", "Memory of the starts of interrupted bodies.")
 SYNC_DURATION = Histogram(
     "fedkin_sync_duration_seconds",
     "Time from a sync's last body byte to its response.",

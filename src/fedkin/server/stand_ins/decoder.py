@@ -6,6 +6,7 @@ from operator import itemgetter
 
 import msgspec
 import numpy as np
+from prometheus_client import Counter
 
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES
 from fedkin.cluster.network.peers import PeerError
@@ -19,6 +20,8 @@ from fedkin.server.stand_ins.parts import create_whole_slice
 from fedkin.server.state.context import NodeContext
 from fedkin.storage.key_table import KEY_DTYPE
 from fedkin.storage.records import Fragments
+
+_DECODES = Counter("fedkin_decoded_uploads", "Uploads of which this node has decoded a slice for a blend.")
 
 
 class DecodeParts(msgspec.Struct, frozen=True, array_like=True):
@@ -64,6 +67,7 @@ class SliceDecoder:
             configuration.grid.standard_parity_count,
             range(first, first + SYMBOLS_PER_SLICE),
         )
+        _DECODES.inc(int(np.count_nonzero(slices.sizes)))
         return slices
 
 

@@ -24,6 +24,8 @@ class PendingUpload:
     should_blend: bool
     arrived_at: float
     """The monotonic time from which its deadline counts."""
+    max_ordinal: int = 0
+    """The ledger rejects the upload if its federation has had this many. 0 is no limit."""
     result: asyncio.Future[Outcome] = field(default_factory=asyncio.Future)
     rejection: Outcome | FedkinError | None = None
     """The answer to an upload that must not be committed."""
