@@ -191,6 +191,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot cache all its slices. Raise cache_bytes."
 
+      - alert: FedkinUpgradeUnfinished
+        expr: max by (job, cluster) (fedkin_node_max_level) > max by (job, cluster) (fedkin_cluster_level)
+        for: 12h
+        labels: {severity: ticket}
+        annotations:
+          summary: Nodes have a new release. Upgrade the others and run "fedkin cluster finalize", or go back.
+
       - alert: FedkinClustersShareLabels
         expr: count by (job, cluster) (count by (job, cluster, cluster_id) (fedkin_node_info)) > 1
         for: 15m

@@ -105,7 +105,9 @@ def main() -> None:
 @click.option("--syncs", "sync_count", default=0, help="Minimum number of syncs.")
 @click.option("--duration-s", default=0.0, help="Minimum duration.")
 @click.option(
-    "--only", multiple=True, help="Run only the episodes that include this fault, 'zone' or 'slice'."
+    "--only",
+    multiple=True,
+    help="Run only the episodes that include this fault, 'zone', 'slice' or 'upgrade'.",
 )
 @click.option(
     "--zones", "has_zones", is_flag=True, help="Assign the zones a, b, c, a ..., and fail whole zones."

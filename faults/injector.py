@@ -18,6 +18,7 @@ from pathlib import Path
 from faults.disk import LoopDisk, run_command
 from faults.launcher import get_clock_offset_path
 from faults.network import CLIENTS, Link, Network
+from faults.next_release import get_release_path, read_release_offset
 from fedkin.client.admin.audit import iterate_fragment_reports
 from fedkin.client.transfer import back_up_federation, restore_federation
 from fedkin.testing.local_cluster import LocalCluster
@@ -156,6 +157,20 @@ class Injector:
         self.cluster.wait_until_ready(nodes)
         yield
 
+    def upgrade(self, nodes: list[int]) -> AbstractContextManager[None]:
+        """Restart the nodes with the next release of `next_release.py`."""
+        return self._change_release(nodes, 1)
+
+    def downgrade(self, nodes: list[int]) -> AbstractContextManager[None]:
+        return self._change_release(nodes, -1)
+
+    @contextmanager
+    def finalize(self, nodes: list[int]) -> Iterator[None]:
+        level = self.cluster.admin.get_cluster_status().level
+        if (new_level := self.cluster.admin.finalize_upgrade().level) != level + 1:
+            raise RuntimeError(f"the level is {new_level} after a finalization at level {level}")
+        yield
+
     @contextmanager
     def flip_bits(self, nodes: list[int]) -> Iterator[None]:
         """Flip bits in the segments of running nodes."""
@@ -199,6 +214,13 @@ class Injector:
         yield
         for path in paths:
             path.write_text("0")
+
+    @contextmanager
+    def _change_release(self, nodes: list[int], step: int) -> Iterator[None]:
+        with self.terminate(nodes):
+            for config in (self.cluster.configs[index] for index in nodes):
+                get_release_path(config).write_text(str(read_release_offset(config) + step))
+            yield
 
     def _get_etcd_pid(self, node_index: int) -> int:
         return wait_until(lambda: self.cluster.get_etcd_pid(node_index), f"node {node_index} runs etcd")

@@ -1,7 +1,8 @@
 """Starts a node for a fault test. It takes the arguments of `fedkin`, which end in the configuration file.
 
 The node's wall clock is offset by the seconds in `get_clock_offset_path(config)`, which may change while it
-runs. As root, the node runs under the group id by which `network.py` recognizes its packets.
+runs. As root, the node runs under the group id by which `network.py` recognizes its packets. A file of
+`next_release.py` makes it a later release.
 """
 
 import ctypes
@@ -14,6 +15,7 @@ import time
 from pathlib import Path
 
 from faults.network import FIRST_GROUP_ID
+from faults.next_release import install_release, read_release_offset
 from fedkin.cluster.config import NodeConfig, load_config
 
 _POLL_INTERVAL_S = 0.2
@@ -50,6 +52,8 @@ def launch_node() -> None:
         os.setgid(FIRST_GROUP_ID + config.node_index)
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # setgid has cleared it.
     _offset_wall_clock(get_clock_offset_path(config))
+    if release_offset := read_release_offset(config):
+        install_release(release_offset)
     runpy.run_module("fedkin", run_name="__main__")
 
 

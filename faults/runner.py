@@ -15,6 +15,7 @@ import psutil
 
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
+from faults.next_release import read_release_offset
 from faults.noisy_federation import run_noisy_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
@@ -55,6 +56,9 @@ class EpisodeRunner:
         if episode.is_slice_failure:
             slice_by_node = self._cluster.configs[0].configuration.slice_by_node
             order.sort(key=lambda index: slice_by_node[index] != max(slice_by_node))
+        if episode.first_release:
+            offsets = list(map(read_release_offset, self._cluster.configs))
+            order.sort(key=offsets.__getitem__, reverse=episode.first_release == "newest")
         faults = [(fault.name, [order[rank] for rank in fault.ranks]) for fault in episode.faults]
         if episode.is_zone_failure:
             configuration = self._cluster.configs[0].configuration

@@ -3,6 +3,7 @@
 import itertools
 import random
 from collections.abc import Collection, Iterator
+from typing import Literal
 
 import msgspec
 
@@ -19,6 +20,7 @@ RESTORE_FAULTS = frozenset({"restart_from_copies", "restore_backup"})
 ARCHIVE_FAULT = "unmount_archive"
 ZONE_FAILURE = "zone"
 SLICE_FAILURE = "slice"
+UPGRADE = "upgrade"
 OUTAGE_DURATION_S = 7.0
 """Longer than the 5 s within which an upload must be refused."""
 SNAPSHOT_DURATION_S = 75.0
@@ -43,6 +45,8 @@ class Episode(msgspec.Struct, frozen=True):
     """Whether each fault extends to the whole zone of rank 0."""
     is_slice_failure: bool = False
     """Whether the first ranks are the three holders of the last slice."""
+    first_release: Literal["oldest", "newest"] | None = None
+    """In a cluster of two releases, the one whose nodes have the first ranks."""
 
 
 def generate_episodes(
@@ -51,7 +55,8 @@ def generate_episodes(
     """Return endless rounds. Each has every fault alone, random combinations, and losses of the quorum.
 
     A nonempty `only` keeps just the episodes that include one of these faults, or with
-    `ZONE_FAILURE` those of zones. `SLICE_FAILURE` adds those of a slice.
+    `ZONE_FAILURE` those of zones. `SLICE_FAILURE` adds those of a slice, and `UPGRADE` those of a rolling
+    upgrade.
     """
     generator = random.Random(seed)
 
@@ -63,13 +68,15 @@ def generate_episodes(
         generator.shuffle(episodes)
         episodes += _create_archive_episodes(node_count)
         episodes += _create_zone_episodes(is_isolated) * has_zones
-        return [
+        episodes = [
             item
             for item in episodes
             if not only
             or any(fault.name in only for fault in item.faults)
             or (item.is_zone_failure and ZONE_FAILURE in only)
-        ] + _create_slice_episodes(node_count, is_isolated) * (SLICE_FAILURE in only)
+        ]
+        episodes += _create_slice_episodes(node_count, is_isolated) * (SLICE_FAILURE in only)
+        return episodes + _create_upgrade_episodes(node_count, is_isolated) * (UPGRADE in only)
 
     if not (first_round := create_round()):
         raise ValueError(f"no episode includes any of the faults {sorted(only)}")
@@ -113,6 +120,23 @@ def _create_slice_episodes(node_count: int, is_isolated: bool) -> list[Episode]:
         )
         for first, second in pairs
         if len(holders) <= node_count // 2
+    ]
+
+
+def _create_upgrade_episodes(node_count: int, is_isolated: bool) -> list[Episode]:
+    """A majority upgrades and returns, and then all upgrade. Nodes of both releases fail in between."""
+    minority, crash = list(range(node_count // 2)), "cut_power" if is_isolated else "kill"
+    upgrade = Episode([Fault(UPGRADE, [0])], 0, first_release="oldest")
+    return [
+        *[upgrade] * len(minority),
+        Episode([Fault("wipe", minority)], 1, first_release="newest"),
+        upgrade,
+        Episode([Fault("wipe", minority)], 1, first_release="oldest"),
+        Episode([Fault(crash, minority)], 1, is_leader_first=True),
+        *[Episode([Fault("downgrade", [0])], 0, first_release="newest")] * (len(minority) + 1),
+        *[upgrade] * node_count,
+        Episode([Fault("finalize", []), Fault(crash, minority)], 1, is_leader_first=True),
+        Episode([Fault("wipe", minority)], 1),
     ]
 
 

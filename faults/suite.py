@@ -10,7 +10,7 @@ SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
 DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
-STAGE_NAMES = ("faults", "models", "transfers", "overload")
+STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "overload")
 ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]
@@ -40,6 +40,7 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "models": create_fault_run("large", 3, *large_load)
         | create_fault_run("fedamp", 7, "--weighting-rule=fedamp", "--syncs-per-s=50")
         | create_fault_run("slice", 9, "--only=slice", "--syncs-per-s=30"),
+        "upgrades": create_fault_run("upgrade", 5, "--only=upgrade", "--syncs-per-s=50"),
         "transfers": create_scenario_run("move")
         | create_scenario_run("restore")
         | create_scenario_run("site-loss", 270),

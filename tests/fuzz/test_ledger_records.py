@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedkin.ledger import records
+from fedkin.ledger import levels, records
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
 from fedkin.ledger.replica import open_replica
@@ -28,6 +28,13 @@ FLOATS = [0.0, -1.0, 1e300, math.inf, -math.inf, math.nan]
 STRINGS = ["", "a", "b", "f", "g", "\0", "é/", "int8", "fedamp", "I64", "active", "moved", "suspended"]
 ARCHIVE_ID, WRITER_ID = "a" * 32, "b" * 32
 ROW_TYPES = {"models": Model, "clients": Client}
+
+
+@pytest.fixture(autouse=True)
+def add_second_level(monkeypatch):
+    """A `LevelRecord` stops a node of a release that lacks its level."""
+    monkeypatch.setitem(levels.FORMATS_BY_LEVEL, 2, levels.FORMATS_BY_LEVEL[1])
+    monkeypatch.setattr(levels, "MAX_LEVEL", 2)
 
 
 def mutate_value(generator, value):
@@ -87,7 +94,9 @@ def generate_records(driver):
     def report_progress(clock_s):
         cluster = driver.cluster
         incarnation = cluster.nodes[0].incarnation
-        return records.ProgressRecord(0, incarnation, 0, clock_s, cluster.position, cluster.last_upload_id)
+        return records.ProgressRecord(
+            0, incarnation, 0, clock_s, cluster.position, cluster.last_upload_id, 60.0, "1.0", 2
+        )
 
     settings, log = FederationSettings(upload_retention_s=1), ChangeLogInfo("host", "path", "cluster", 1)
     yield driver.create_upload("a", 1, [])
@@ -98,6 +107,7 @@ def generate_records(driver):
     yield records.ChangeLogRecord("f", log)
     yield records.BackupRecord("f", 1.0)
     yield report_progress(5.0)
+    yield records.LevelRecord(2)
     attempt_id, payload, tensors = (
         create_attempt_id(driver.cluster.position),
         bytes(8),

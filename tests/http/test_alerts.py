@@ -45,6 +45,10 @@ FAILURES = [
         "FedkinModelsIsolated",
         {'fedkin_model_signal{federation="a",signal="self_weight",quantile="0.5",': ("0.1+0", "1+0")},
     ),
+    (
+        "FedkinUpgradeUnfinished",
+        {"fedkin_node_max_level{": ("2+0", "2+0"), "fedkin_cluster_level{": ("2+0", "1+0")},
+    ),
     ("FedkinImportStuck", {'fedkin_import_progress{federation="a",': ("0+1", "1+0")}),
     ("FedkinBackupOld", {'fedkin_backup_timestamp_seconds{federation="a",': ("0+60", "-90000+0")}),
     ("FedkinBackupBehind", {'fedkin_backup_lag_seconds{federation="a",': ("20+0", "61+0")}),

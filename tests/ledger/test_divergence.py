@@ -49,7 +49,7 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 # Digests cover the state only once the file `upgraded` exists, and the log is full until `writable` does.
 UPGRADE_WITH_A_FULL_LOG = """
 import pathlib
-from fedkin.ledger import records
+from fedkin.ledger import levels
 from fedkin.ledger.etcd.log import EtcdLog, LogUnavailableError
 
 directory = pathlib.Path({directory!r})
@@ -67,7 +67,8 @@ if (directory / "upgraded").exists():
     EtcdLog.append, EtcdLog.trim = append, trim
 else:
     from fedkin.cluster.replica_check import ReplicaCheck
-    records.FORMAT_VERSION, ReplicaCheck._is_digest_sufficient = 5, lambda check: True
+    levels.FORMATS_BY_LEVEL[1] = levels.FORMATS_BY_LEVEL[1]._replace(log_entry=5)
+    ReplicaCheck._is_digest_sufficient = lambda check: True
 """
 
 

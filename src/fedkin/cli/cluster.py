@@ -10,6 +10,7 @@ import click
 from msgspec import UNSET
 
 from fedkin.cli import archive
+from fedkin.cli.cluster_finalize import finalize_upgrade
 from fedkin.cli.cluster_status import show_status
 from fedkin.cli.options.admin import print_table
 from fedkin.cli.options.cluster_directory import cluster_directory_option
@@ -42,6 +43,7 @@ command.add_command(archive.command)
 
 
 command.add_command(show_status)
+command.add_command(finalize_upgrade)
 
 
 @command.command("init")

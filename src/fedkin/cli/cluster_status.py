@@ -79,9 +79,13 @@ def _print_status(status: ClusterStatus) -> None:
         figures = [node.applied_position, node.repair_backlog, f"{node.fragment_bytes / 1e6:,.1f} MB"]
         state = node.state.replace("no_quorum", "no quorum") + ", slow" * node.is_slow
         identity = [node.index, node.endpoint, *([node.zone] if status.zones else [])]
-        rows.append([*identity, state, *(["-"] * 3 if node.state == "unreachable" else figures)])
+        shown_figures = ["-"] * 3 if node.state == "unreachable" else figures
+        rows.append([*identity, state, *shown_figures, node.release or "-"])
     zone_titles = ["Zone"] if status.zones else []
-    print_table(["Node", "Endpoint", *zone_titles, "State", "Position", "Repair backlog", "Fragments"], rows)
+    print_table(
+        ["Node", "Endpoint", *zone_titles, "State", "Position", "Repair backlog", "Fragments", "Release"],
+        rows,
+    )
     if status.has_quorum:
         click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
     else:
@@ -99,6 +103,7 @@ def _print_status(status: ClusterStatus) -> None:
             click.echo(f"Purge pending: node {node.index} may still hold erased or deleted data.")
         elif node.purge_state == "failing":
             click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
+    _print_upgrade_status(status)
     _print_archive_status(status.archive)
     for name in status.fenced_federations:
         click.echo(f"ROLLED BACK or taken over: the archive has later records of {name} than this cluster.")
@@ -121,6 +126,14 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(
             f"HANDED OVER: {name} may be served nowhere. Repeat 'fedkin federation move', or --cancel it."
         )
+
+
+def _print_upgrade_status(status: ClusterStatus) -> None:
+    indexes = [str(node.index) for node in status.nodes if node.max_level <= status.level]
+    if not indexes:
+        click.echo("Upgrade: all nodes have the new release, and can return until 'fedkin cluster finalize'.")
+    elif len(indexes) < len(status.nodes):
+        click.echo(f"Upgrade: in progress. Nodes without the new release: {', '.join(indexes)}.")
 
 
 def _print_archive_status(archive: ArchiveStatus | None) -> None:

@@ -10,6 +10,7 @@ from typing import Protocol
 import structlog
 
 from fedkin.ledger.digests import RecentDigests
+from fedkin.ledger.levels import check_level, get_formats
 from fedkin.ledger.log.appender import COMMIT_TIMEOUT_S, Appender
 from fedkin.ledger.log.barrier import ReadBarrier
 from fedkin.ledger.log.interface import Log, LogTrimmedError
@@ -50,7 +51,12 @@ class Ledger:
         self.log = log
         # The embedded log syncs one entry at a time, so smaller ones would only wait longer.
         max_queue_delay_s = _MAX_QUEUE_DELAY_S if len(replica.state.cluster.nodes) > 1 else None
-        self.appender = Appender(log, max_queue_delay_s, min_commit_timeout_s)
+        self.appender = Appender(
+            log,
+            max_queue_delay_s,
+            min_commit_timeout_s,
+            lambda: get_formats(replica.state.cluster.level).log_entry,
+        )
         self.is_restoring = False
         self.is_disputed = False
         """Whether a peer has another state, and no quorum has confirmed this one since."""
@@ -134,6 +140,7 @@ class Ledger:
                 self._listener.handle_reset()
             outcomes.append(outcome)
         self.recent_digests.add_entry(self._replica.state, entry, outcomes)
+        check_level(self._replica.state.cluster.level)
         self._listener.handle_entry_end()
         self.appender.resolve_batch(entry.batch_id, outcomes)
         self._notify_position()

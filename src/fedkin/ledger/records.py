@@ -5,11 +5,12 @@ result of an append is unknown.
 """
 
 import random
-from typing import Literal, TypeAlias
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
 
+from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL
 from fedkin.protocol.archive import BackupProgress, RandomId
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
@@ -25,9 +26,9 @@ from fedkin.protocol.transfer import (
     ExportSummary,
 )
 
-FORMAT_VERSION = 7
-"""Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule that
-changes with a version still applies an older entry as its release did."""
+FORMAT_VERSION = FORMATS_BY_LEVEL[MAX_LEVEL].log_entry
+"""The newest. Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule
+that changes with a version still applies an older entry as its release did."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
 _NONCES = random.Random()
 """Seeded by the system. A nonce is no secret, and `os.urandom` would release the GIL for each."""
@@ -382,6 +383,14 @@ class ProgressRecord(_Record, frozen=True):
     applied_position: int
     last_upload_id: int
     max_stale_read_s: float = 0.0
+    release: str = ""
+    max_level: int = 0
+
+
+class LevelRecord(_Record, frozen=True):
+    """Raises the level by one. Its entry has the previous level's format, since it may be rejected."""
+
+    level: int
 
 
 Record: TypeAlias = (
@@ -394,6 +403,7 @@ Record: TypeAlias = (
     | CredentialRecord
     | IncarnationRecord
     | ProgressRecord
+    | LevelRecord
     | ErasureRecord
     | ErasedInputsRecord
     | PhaseRecord
@@ -419,9 +429,13 @@ Record: TypeAlias = (
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """One log entry: a round."""
 
-    format_version: Literal[1, 2, 3, 4, 5, 6, 7]
+    format_version: int
     batch_id: bytes
     records: list[Record]
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.format_version <= FORMAT_VERSION:
+            raise ValueError(f"format_version is {self.format_version}, expected 1 to {FORMAT_VERSION}")
 
 
 _ENTRY_DECODER = msgspec.msgpack.Decoder(Entry)
@@ -439,9 +453,11 @@ def encode_record(record: Record) -> bytes:
     return data
 
 
-def encode_entry(batch_id: bytes, encoded_records: list[bytes]) -> bytes:
+def encode_entry(
+    batch_id: bytes, encoded_records: list[bytes], format_version: int = FORMAT_VERSION
+) -> bytes:
     return msgspec.msgpack.encode(
-        (FORMAT_VERSION, batch_id, [msgspec.Raw(record) for record in encoded_records])
+        (format_version, batch_id, [msgspec.Raw(record) for record in encoded_records])
     )
 
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from fedkin.ledger.archive_state import Chain, ClusterArchive
+from fedkin.ledger.levels import MAX_LEVEL
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
@@ -360,6 +361,9 @@ class NodeState(msgspec.Struct, array_like=True):
     synced_position: int = 0
     clock_s: float = 0.0
     max_stale_read_s: float = 0.0
+    release: str = ""
+    max_level: int = 0
+    """This and `release` are those of the last report from the node's current disk."""
 
 
 class TimeMark(msgspec.Struct, frozen=True, array_like=True):
@@ -418,7 +422,7 @@ class ClusterState(msgspec.Struct):
     last_layout_tag: int = 0
     """Both are those of the last resize's target, even if it was cancelled."""
     level: int = 1
-    """Selects every format that the nodes write."""
+    """See `fedkin.ledger.levels`. A cluster begins at the level of its first entry."""
 
     def __post_init__(self) -> None:
         if not self.configuration.node_count:
@@ -468,4 +472,4 @@ class LedgerState:
 
 def create_state(node_count: int, slice_by_node: tuple[int, ...] = ()) -> LedgerState:
     nodes = [NodeState() for _ in range(node_count)]
-    return LedgerState(ClusterState(nodes, configuration=Configuration(slice_by_node)))
+    return LedgerState(ClusterState(nodes, configuration=Configuration(slice_by_node), level=MAX_LEVEL))

@@ -2,6 +2,7 @@
 
 import structlog
 
+from fedkin.ledger.levels import find_entry_level
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
     FORMAT_VERSION,
@@ -26,6 +27,7 @@ from fedkin.ledger.records import (
     ImportUploadsRecord,
     IncarnationRecord,
     InitialChunkRecord,
+    LevelRecord,
     ManifestRecord,
     ModelRecord,
     PhaseRecord,
@@ -43,6 +45,7 @@ from fedkin.ledger.rules import (
     federations,
     imports,
     legacy_change_logs,
+    levels,
     lifecycle,
     nodes,
     uploads,
@@ -64,6 +67,8 @@ class StateMachine:
 
         An invalid record is rejected and changes nothing: each rule validates before it writes.
         """
+        if not self.state.cluster.position:
+            self.state.cluster.level = find_entry_level(format_version)
         self.state.cluster.position = position
         try:
             check_record(self.state, record)
@@ -102,6 +107,8 @@ class StateMachine:
                 return Outcome(federations.apply_settings(state, changes, record))
             case IncarnationRecord():
                 return Outcome(nodes.apply_incarnation(state, record))
+            case LevelRecord():
+                return Outcome(levels.apply_level(state.cluster, record))
             case ErasureRecord():
                 return erasure.apply_erasure(state, changes, record)
             case ErasedInputsRecord():

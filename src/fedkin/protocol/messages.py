@@ -150,6 +150,10 @@ class NodeStatus(Struct, frozen=True):
     purge_state: PurgeState = "unknown"
     """`finished`: no file of the node holds the bytes of any erasure or deletion so far."""
     zone: str | None = None
+    release: str = ""
+    """As the node reported it last. It is empty until the node has served from its current disk."""
+    max_level: int = 0
+    """The highest level at which that release runs."""
 
 
 class ZoneStatus(Struct, frozen=True):
@@ -204,6 +208,8 @@ class ClusterStatus(Struct, frozen=True):
     """Those of `suspended_federations` of which the archive has shown a rollback or another owner."""
     backfilling_federations: list[str] = []
     """Federations that lack old uploads and lineages of their move or restore."""
+    level: int = 0
+    """Selects the formats that the nodes write. A node can run any release that supports it."""
 
 
 class FragmentReport(Struct, frozen=True):

@@ -31,6 +31,7 @@ from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
+from fedkin.ledger.state import NodeState
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
@@ -283,6 +284,7 @@ class Node:
             archive=self.archive.get_status(),
             rehearsal_federations=[name for name in phases if state.federations[name].lifecycle.is_rehearsal],
             fenced_federations=[name for name in phases if state.federations[name].lifecycle.is_fenced],
+            level=state.cluster.level,
         )
 
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
@@ -373,8 +375,16 @@ class Node:
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
         endpoint, zone = self.config.get_endpoint(node_index), self.config.members[node_index].zone
+        (report,) = self.context.state.cluster.nodes[node_index : node_index + 1] or [NodeState()]
         if not (status := self.context.peers.get_status(node_index)):
-            return NodeStatus(node_index, endpoint, "unreachable", zone=zone)
+            return NodeStatus(
+                node_index,
+                endpoint,
+                "unreachable",
+                zone=zone,
+                release=report.release,
+                max_level=report.max_level,
+            )
         return NodeStatus(
             node_index,
             endpoint,
@@ -387,6 +397,8 @@ class Node:
             node_index in self._slow_nodes,
             self._purge.classify_progress(status.purged_count, status.has_purge_failed),
             zone,
+            report.release,
+            report.max_level,
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

@@ -227,6 +227,10 @@ class AdminApi:
                 break
         return status
 
+    def finalize_upgrade(self) -> ClusterStatus:
+        """End a rolling upgrade. Raises `ConflictError` unless every node is ready and upgraded."""
+        return self._fetch_message(Request("POST", "/v1/cluster/finalize"), ClusterStatus)
+
     def skip_archive_check(self) -> None:
         """Let a cluster whose start waits for its archive serve without it."""
         self._fetch_response(Request("POST", "/v1/cluster/archive/skip-check"))

@@ -15,7 +15,8 @@ from fedkin.cluster.network.channel import NO_EXTENTS, Channel, ProtocolError, g
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Buffer, Bytes
 
 PROTOCOL_VERSION = 8
-"""Also raise it in a release that converts stored data, since `upgrade_check` tells releases apart by it."""
+"""Raising it stops all nodes for an upgrade. Instead, give a changed call or channel a new name, and use it
+from a new level on."""
 MAX_FRAME_BYTES = 3 * MAX_PAYLOAD_BYTES
 _PREFIX = struct.Struct("<BBHIQ")  # version, kind, attachment count, message size, call id
 

@@ -15,8 +15,10 @@ from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
     ClusterRow,
     FederationRow,
+    write_format_version,
 )
 from fedkin.ledger.history.update import HistoryUpdate, create_history_update
+from fedkin.ledger.levels import check_level
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import (
     Client,
@@ -41,6 +43,7 @@ class Checkpoint(NamedTuple):
     deleted_federations: list[str]
     imported_names: list[str]
     history: HistoryUpdate
+    level: int
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
@@ -61,11 +64,13 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
         state.cluster.deleted_federations.copy(),
         list(changes.imported_names),
         create_history_update(state, changes),
+        state.cluster.level,
     )
 
 
 def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None:
     """The caller begins the transaction."""
+    write_format_version(writer, "main", checkpoint.level)
     stored_names = {name for (name,) in writer.execute("SELECT name FROM definitions")}
     for name in stored_names.intersection(checkpoint.imported_names + checkpoint.deleted_federations):
         delete_federation_state(writer, name)
@@ -95,6 +100,7 @@ def read_state(
     change_sum = None
     for (data,) in reader.execute("SELECT data FROM cluster"):
         state.cluster, client_counts, change_sum = decode_row("cluster", data, ClusterRow)
+    check_level(state.cluster.level)
     query = "SELECT d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
     for definition, data in reader.execute(query):
         row = decode_row("federations", data, FederationRow)

@@ -26,7 +26,12 @@ from fedkin.ledger.database.history import read_gap, read_manifest, write_gap, w
 from fedkin.ledger.database.legacy_history.conversion import LegacyHistory
 from fedkin.ledger.database.legacy_history.split import LEGACY_FILE_NAME, has_legacy_history, split_database
 from fedkin.ledger.database.migrations import prepare_tables
-from fedkin.ledger.database.tables import FORMAT_VERSION, STATE_TABLES, read_cluster_state
+from fedkin.ledger.database.tables import (
+    FORMAT_VERSION,
+    STATE_TABLES,
+    read_cluster_state,
+    write_format_version,
+)
 from fedkin.ledger.history import transfer
 from fedkin.ledger.history.maintenance import HistoryMaintenance
 from fedkin.ledger.history.queries import History
@@ -235,9 +240,9 @@ class Database:
         with self._detect_damage(), closing(self._open_connection()) as connection:
             connection.execute("ATTACH ? AS snapshot", (str(path),))
             connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
-            connection.execute(f"PRAGMA snapshot.user_version = {FORMAT_VERSION}")
             with connection:
                 connection.execute("BEGIN")
+                write_format_version(connection, "snapshot", read_cluster_state(connection, "main").level)
                 yield connection
 
     @contextmanager

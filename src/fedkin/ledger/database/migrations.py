@@ -5,27 +5,30 @@ from pathlib import Path
 
 from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.database.tables import (
-    FORMAT_VERSION,
     SCHEMA,
     ClusterRow,
     FederationRow,
+    check_format_version,
 )
+from fedkin.ledger.levels import FORMATS_BY_LEVEL
 from fedkin.ledger.state import Client
-from fedkin.protocol.errors import ConfigurationError
+
+_FIRST_LEVEL_VERSION = FORMATS_BY_LEVEL[1].ledger_file
+"""Only a checkpoint raises a file beyond it, since the cluster may still be at the previous level."""
 
 
 def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None:
     """Create or upgrade the tables of the file `path`, which has the format `version`, or 0 if it is new."""
     if version == 0:
-        writer.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
-    elif 0 < version < FORMAT_VERSION:
+        writer.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {_FIRST_LEVEL_VERSION}; COMMIT;")
+    elif 0 < version < _FIRST_LEVEL_VERSION:
         with writer:
             writer.execute("BEGIN IMMEDIATE")
             if version < 3:
                 _discard_inconsistent_imports(writer)
-            writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-    elif version != FORMAT_VERSION:
-        raise ConfigurationError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+            writer.execute(f"PRAGMA user_version = {_FIRST_LEVEL_VERSION}")
+    else:
+        check_format_version(path, version)
 
 
 def _discard_inconsistent_imports(writer: sqlite3.Connection) -> None:

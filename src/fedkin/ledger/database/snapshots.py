@@ -13,10 +13,11 @@ from fedkin.ledger.database.damage import (
 )
 from fedkin.ledger.database.history import read_gap, write_gap
 from fedkin.ledger.database.tables import (
-    FORMAT_VERSION,
     ROWS_PER_STATEMENT,
     STATE_TABLES,
     FederationRow,
+    check_format_version,
+    write_format_version,
 )
 from fedkin.ledger.history.transfer import HistoryGap
 from fedkin.ledger.rules.backfill import get_gap_start
@@ -24,7 +25,6 @@ from fedkin.ledger.state import (
     ClusterState,
     TimeMark,
 )
-from fedkin.protocol.errors import ConfigurationError
 
 
 def export_state(connection: sqlite3.Connection) -> None:
@@ -56,6 +56,7 @@ def find_common_mark(own: ClusterState, cluster: ClusterState) -> TimeMark:
 
 def import_state(writer: sqlite3.Connection, cluster: ClusterState, mark: TimeMark) -> None:
     """Replace the state by the snapshot's, which has `cluster`, and widen the history gap back to `mark`."""
+    write_format_version(writer, "main", cluster.level)
     for table in STATE_TABLES:
         writer.execute(f"DELETE FROM main.{table}")
         writer.execute(f"INSERT INTO main.{table} SELECT * FROM snapshot.{table}")
@@ -70,8 +71,7 @@ def import_state(writer: sqlite3.Connection, cluster: ClusterState, mark: TimeMa
 def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> None:
     """Check the format version and every row of `tables`, so that damage cannot spread."""
     (version,) = connection.execute("PRAGMA snapshot.user_version").fetchone()
-    if version != FORMAT_VERSION:
-        raise ConfigurationError(f"snapshot has format version {version}, expected {FORMAT_VERSION}")
+    check_format_version("the snapshot", version)
     for table in tables:
         has_large_rows = table in ("definitions", "federations")
         verify_table(connection, "snapshot", table, 1 if has_large_rows else ROWS_PER_STATEMENT)

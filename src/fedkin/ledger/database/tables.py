@@ -7,15 +7,17 @@ from fedkin.ledger.database.damage import (
     decode_row,
     encode_row,
 )
+from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL, get_formats
 from fedkin.ledger.state import (
     ClusterState,
     Lifecycle,
     Retention,
 )
+from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 
-FORMAT_VERSION = 8
-"""See `fedkin.ledger.database.migrations`."""
+FORMAT_VERSION = FORMATS_BY_LEVEL[MAX_LEVEL].ledger_file
+"""The newest. A file has that of its checkpoint's level. See `fedkin.ledger.database.migrations`."""
 MANIFEST_SCHEMA = f"""
 CREATE TABLE history_manifest (data BLOB NOT NULL);
 INSERT INTO history_manifest VALUES (x'{encode_row([]).hex()}');
@@ -49,6 +51,19 @@ class FederationRow(NamedTuple):
     settings_generation: int
     retention: Retention
     lifecycle: Lifecycle | None = None
+
+
+def write_format_version(connection: sqlite3.Connection, schema: str, level: int) -> None:
+    """It belongs to the caller's transaction. Raises `ConfigurationError` for an unsupported `level`."""
+    connection.execute(f"PRAGMA {schema}.user_version = {get_formats(level).ledger_file}")
+
+
+def check_format_version(name: object, version: int) -> None:
+    if not 0 < version <= FORMAT_VERSION:
+        raise ConfigurationError(
+            f"{name} has format version {version}, expected at most {FORMAT_VERSION}. If the cluster is "
+            "finalized with a later release, install that release"
+        )
 
 
 def read_cluster_state(connection: sqlite3.Connection, schema: str) -> ClusterState:

@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -18,7 +18,7 @@ from fedkin.ledger.log.interface import (
     LogUnavailableError,
 )
 from fedkin.ledger.outcomes import Outcome
-from fedkin.ledger.records import Record, encode_entry, encode_record
+from fedkin.ledger.records import FORMAT_VERSION, Record, encode_entry, encode_record
 from fedkin.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 
 COMMIT_TIMEOUT_S = 2.5
@@ -46,8 +46,15 @@ class Appender:
     That follows after `max_queue_delay_s` at the latest, so concurrent commits have no order.
     """
 
-    def __init__(self, log: Log, max_queue_delay_s: float | None = None, min_timeout_s: float = 0.0) -> None:
+    def __init__(
+        self,
+        log: Log,
+        max_queue_delay_s: float | None = None,
+        min_timeout_s: float = 0.0,
+        get_format_version: Callable[[], int] = lambda: FORMAT_VERSION,
+    ) -> None:
         self._log = log
+        self._get_format_version = get_format_version
         self._max_queue_delay_s = max_queue_delay_s
         self._min_timeout_s = min_timeout_s
         self._queue: deque[_Commit] = deque()
@@ -130,7 +137,7 @@ class Appender:
         self._unconfirmed_since = self._unconfirmed_since or loop.time()
         records = [record for commit in batch for record in commit.records]
         _BATCH_SIZE.observe(len(records))
-        entry = encode_entry(batch_id, records)
+        entry = encode_entry(batch_id, records, self._get_format_version())
         was_sent = is_committed = False
         while oldest := next((commit for commit in batch if not commit.outcomes.done()), None):
             # The timeout is there to detect a lost quorum, so it starts again when another entry is applied.

@@ -33,6 +33,7 @@ def apply_progress(state: LedgerState, changes: Changes, record: ProgressRecord)
         return Verdict.PREDECESSOR_CHANGED
     node.synced_position = max(node.synced_position, record.synced_position)
     node.clock_s, node.max_stale_read_s = record.clock_s, record.max_stale_read_s
+    node.release, node.max_level = record.release, record.max_level
     now_s = cluster.clock_s = max(cluster.clock_s, get_quorum_value(node.clock_s for node in cluster.nodes))
     mark = TimeMark(record.clock_s, record.applied_position, record.last_upload_id)
     marks = cluster.time_marks = retention.add_time_mark(cluster.time_marks, mark, now_s)

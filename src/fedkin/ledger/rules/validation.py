@@ -3,7 +3,7 @@
 Nodes check their input before they commit, so this is the second barrier: the log is replayed for ever, and
 one such record would stop every node at every start. A rule here must not reject what an earlier release has
 applied and checkpointed, or a node that replays the record would differ from one that does not. For the same
-reason, a new version of profiles or a new setting needs a new `records.FORMAT_VERSION`.
+reason, a new version of profiles or a new setting needs a new level.
 """
 
 import itertools

@@ -31,6 +31,7 @@ from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
+from fedkin.server.upgrade.finalization import finalize_upgrade
 
 FEDERATION_PATH = "/v1/federations/{federation}"
 MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + MAX_INITIAL_HEADER_BYTES
@@ -50,6 +51,13 @@ class AdminRoutes:
     async def list_federations(self, request: Request) -> Response:
         """List the federations."""
         return create_json_response(await self._node.admin.list_federations())
+
+    @route("POST", "/v1/cluster/finalize", "admin", ClusterStatus)
+    async def finalize_upgrade(self, request: Request) -> Response:
+        """End a rolling upgrade. Afterwards no node can return to the previous release."""
+        await self._node.admin.wait_until_current()
+        await finalize_upgrade(self._node.context, (await self._node.get_cluster_status()).nodes)
+        return create_json_response(await self._node.get_cluster_status())
 
     @route("GET", "/v1/usage", "admin", list[FederationUsage])
     async def list_usage(self, request: Request) -> Response:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from contextlib import suppress
 
+from fedkin.ledger.levels import MAX_LEVEL, RELEASE
 from fedkin.ledger.records import ProgressRecord
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.server.state.context import NodeContext
@@ -23,7 +24,7 @@ async def write_checkpoints(context: NodeContext) -> None:
 
 
 async def report_progress(context: NodeContext) -> None:
-    """Commit this node's synced position and clock.
+    """Commit this node's synced position, clock and release.
 
     The clock follows the monotonic clock, and is moved forward to ledger time whenever it is behind. It
     stops while reports do not commit, so neither an outage nor the wall clock can expire an upload.
@@ -41,6 +42,8 @@ async def report_progress(context: NodeContext) -> None:
             cluster.position,
             cluster.last_upload_id,
             context.config.max_stale_read_s,
+            RELEASE,
+            MAX_LEVEL,
         )
         # After a failure the next report follows at once, and so detects when the ledger has recovered.
         with suppress(UnavailableError, OutcomeUnknownError):

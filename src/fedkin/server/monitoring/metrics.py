@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import importlib.metadata
 import shutil
 from collections.abc import Iterator
 
@@ -12,6 +11,7 @@ from prometheus_client import Counter, Gauge, Histogram, Info
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from fedkin.ledger.levels import MAX_LEVEL, RELEASE
 from fedkin.server.node import Node
 from fedkin.server.operations.usage import DURATION_BUCKETS_S as DURATION_BUCKETS_S
 from fedkin.server.state.health import has_full_disk
@@ -45,8 +45,9 @@ LOOP_DELAY = Histogram(
     "fedkin_event_loop_delay_seconds", "Lateness of a periodic timer.", buckets=DURATION_BUCKETS_S
 )
 
-_RELEASE = importlib.metadata.version("fedkin")
 _NODE_INFO = Info("fedkin_node", "The node's `cluster_id`, `node_index` and `release`.")
+_MAX_LEVEL = Gauge("fedkin_node_max_level", "The highest level at which the node's release runs.")
+_LEVEL = Gauge("fedkin_cluster_level", "The level that selects the formats which the nodes write.")
 _READY = Gauge("fedkin_node_ready", "1 if the node serves, votes and is repaired.")
 _DISK_FULL = Gauge("fedkin_disk_full", "1 if the node stores no new fragments.")
 _HAS_QUORUM = Gauge("fedkin_has_quorum", "1 if the node sees a quorum.")
@@ -128,7 +129,7 @@ async def update_node_metrics(node: Node) -> None:
     status = node.get_local_status()
     config = node.config
     _NODE_INFO.info(
-        {"cluster_id": config.cluster_id, "node_index": str(config.node_index), "release": _RELEASE}
+        {"cluster_id": config.cluster_id, "node_index": str(config.node_index), "release": RELEASE}
     )
     _READY.set(node.is_ready)
     _DISK_FULL.set(has_full_disk(node.context.peers.local_status))
@@ -140,6 +141,8 @@ async def update_node_metrics(node: Node) -> None:
     _LOST_UPLOADS.set(status.lost_upload_count)
     _SLOW.set(status.is_slow)
     cluster = await node.get_cluster_status()
+    _MAX_LEVEL.set(MAX_LEVEL)
+    _LEVEL.set(cluster.level)
     _HAS_QUORUM.set(node.is_serving)
     _TOLERABLE_FAILURES.set(cluster.tolerable_failure_count)
     _SUSPENDED.set(len(cluster.suspended_federations))

@@ -22,6 +22,7 @@ const NODE_COLUMNS = [
   ["Applied round", "optional"],
   ["Fragments", "optional"],
   ["Cache", "optional"],
+  ["Release", "optional"],
 ];
 
 export function createNodesCard(tiles) {
@@ -67,7 +68,7 @@ function createNodeRow(node, isCurrent) {
     formatBytes(node.fragment_bytes),
     formatBytes(node.cache_bytes),
   ];
-  return [node.index, node.endpoint, createElement("span", "badges", ...states.map(createBadge)), ...figures.map((figure) => (isKnown ? figure : "–"))];
+  return [node.index, node.endpoint, createElement("span", "badges", ...states.map(createBadge)), ...figures.map((figure) => (isKnown ? figure : "–")), node.release || "–"];
 }
 
 export function createActivityCards(tiles, signal) {
