@@ -34,4 +34,6 @@ def test_slow_fleet_that_an_earlier_release_has_averaged_separates_with_fit(is_d
     if is_distinct:
         assert np.square(parameters - optima).mean() < 0.1
     else:
-        assert np.square(parameters).mean() < 0.5 * np.square(optima).mean()
+        # The server cannot tell the twins apart, so it isolates both in the end. `fit` adds no noise to that.
+        np.testing.assert_array_equal(parameters, cloud_models[-1])
+        assert np.square(parameters).mean() < np.square(optima).mean()

@@ -110,7 +110,6 @@ def test_trained_model_orders_as_much_after_a_long_break_as_without_one(period_d
     assert orders[0] == pytest.approx(orders[1:].mean(), rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="See journal/level-guard.md.")
 @pytest.mark.parametrize(("earlier_mean", "latest_mean"), [(2, 6), (1, 6), (0.5, 4)])
 def test_order_follows_the_rise_of_a_slow_seller(earlier_mean, latest_mean):
     means = np.full((DAY_COUNT, 1), float(earlier_mean))
@@ -118,7 +117,6 @@ def test_order_follows_the_rise_of_a_slow_seller(earlier_mean, latest_mean):
     assert compute_median_forecast(means) == pytest.approx(latest_mean, rel=0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="See journal/level-guard.md.")
 @pytest.mark.parametrize("day_count", [42])
 @pytest.mark.parametrize("shape", ["geometric", "linear", "settling"])
 def test_order_follows_the_decay_after_a_launch(load_store, shape, day_count):

@@ -13,6 +13,8 @@ _WEEK_COUNTS = {1: 2, 7: 3}
 # A change of the log level exceeds this minimum, and this multiple of both a quantile of the product's
 # week-to-week steps and the Poisson deviation.
 _MIN_CHANGE, _NOISE_MULTIPLE, _STEP_QUANTILE = np.log(1.3), 2, 0.7
+# Fewer steps often have one direction by chance.
+_MIN_TREND_STEP_COUNT = 3
 # By `period_days`. A change has ended if these last periods show less than this share of it.
 _LAST_PERIOD_COUNTS, _MIN_REMAINING_SHARE = {1: 4, 7: 1}, 0.6
 
@@ -41,9 +43,7 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
     log_levels = np.log1p(week_length * levels)
     ranked = np.sort(weeks[:, -week_count:])  # NaN is last, so `nearest` needs two observed weeks.
     nearest = log_levels.clip(ranked[:, 0], np.fmax(ranked[:, 1], ranked[:, -1]))
-    steps = np.sort(np.abs(np.diff(weeks[:, :-week_count])))  # `nanquantile` would loop over the products.
-    ranks = (_STEP_QUANTILE * (~np.isnan(steps)).sum(axis=1)).astype(int)
-    noise = np.maximum(steps[np.arange(len(ranks)), ranks], np.exp(-np.maximum(nearest, log_levels) / 2))
+    noise = _estimate_noise(weeks[:, :-week_count], log_levels, nearest)
     is_outdated = np.abs(nearest - log_levels) > np.maximum(_NOISE_MULTIPLE * noise, _MIN_CHANGE)
     is_outdated &= (last - levels) * (latest - levels) > _MIN_REMAINING_SHARE * np.square(latest - levels)
     # The mean of the latest weeks counts only as far as each of them confirms it.
@@ -51,3 +51,20 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
     ratios = (unit_sums + 0.5) / (exposure_sums * latest[:, None] + 0.5)
     ratios[~is_outdated] = ratios[:, -week_count:] = 1
     return np.asarray(ratios.repeat(week_length, axis=1), np.float32)
+
+
+def _estimate_noise(earlier_weeks: Floats, log_levels: Floats, nearest: Floats) -> Floats:
+    """Return by product the usual step between log weeks, for a change from `log_levels` to `nearest`."""
+    steps = np.diff(earlier_weeks) * np.sign(nearest - log_levels)[:, None]
+    step_counts = (~np.isnan(steps)).sum(axis=1)
+    # Steps that all lead toward the change are its beginning, and no noise.
+    is_trend = (steps > 0).sum(axis=1) >= np.maximum(step_counts, _MIN_TREND_STEP_COUNT)
+    # The Poisson part of a step is smaller at a higher level. The larger of its two weeks determines it,
+    # since a week without sales beside a large one is lumpy demand.
+    min_variance = (_MIN_CHANGE / _NOISE_MULTIPLE) ** 2
+    poisson_variances = np.exp(-np.maximum(nearest, log_levels))
+    step_variances = np.exp(-np.maximum(earlier_weeks[:, 1:], earlier_weeks[:, :-1]))
+    variance_ratios = (min_variance + poisson_variances[:, None]) / (min_variance + step_variances)
+    steps = np.sort(np.abs(steps) * np.sqrt(variance_ratios.clip(max=1)))
+    ranks = (_STEP_QUANTILE * step_counts).astype(int)  # `nanquantile` would loop over the products.
+    return np.asarray(np.maximum(steps[np.arange(len(ranks)), ranks] * ~is_trend, np.sqrt(poisson_variances)))
