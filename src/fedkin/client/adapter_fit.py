@@ -1,14 +1,28 @@
 """What the clients and the adapters need for `fit`, besides `FitCall`."""
 
+import logging
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 
 from fedkin.client.fit_call import FitCall
 from fedkin.client.sync.state import StateDirectory
 from fedkin.client.validation.selection import Selector
 from fedkin.client.validation.state_file import read_state
+from fedkin.protocol.errors import ModelReplacedError
 from fedkin.protocol.file_lock import POLL_INTERVAL_S, FileLock
 from fedkin.protocol.schema import Parameters
+
+_logger = logging.getLogger("fedkin.client")
+
+
+@contextmanager
+def ignore_replacement() -> Iterator[None]:
+    """Enclose an upload whose caller then reads the model that a rollback has assigned."""
+    try:
+        yield
+    except ModelReplacedError as error:
+        _logger.warning("the training is discarded, and the model is loaded again: %s", error)
 
 
 def lock_fit_call(call: FitCall) -> closing[FileLock]:
@@ -19,7 +33,9 @@ def lock_fit_call(call: FitCall) -> closing[FileLock]:
 
 
 def read_private_parameters(directory: StateDirectory) -> Parameters:
-    """Return the parameters that the last call of `fit` has chosen, or none before the first."""
+    """Return the parameters that the last call of `fit` has chosen, or none after a later rollback."""
     with directory.translate_os_errors():
         header, models = read_state(directory.path / "fit.bin")
-    return Selector(header.statistics, models).compute_parameters() if "cloud" in models else {}
+    if "cloud" not in models or header.rollback_version < directory.state.rollback_version:
+        return {}
+    return Selector(header.statistics, models).compute_parameters()

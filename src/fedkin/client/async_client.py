@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import operator
 import os
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
@@ -11,7 +12,7 @@ from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
-from fedkin.client.adapter_fit import read_private_parameters
+from fedkin.client.adapter_fit import ignore_replacement, read_private_parameters
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.fit_call import FitCall
 from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
@@ -69,13 +70,14 @@ class AsyncClient:
     ) -> Self:
         return cls(load_credentials(path), state_directory, timeout_s=timeout_s)
 
-    async def get_model(self) -> Model:
+    async def get_model(self, version: int | None = None) -> Model:
         """Return the current cloud model, after completing an upload whose outcome is unknown.
 
-        Without a quorum the model may be stale, but is never below a version returned before.
+        Without a quorum the model may be stale, but is never below a version returned before. With
+        `version`, it is that version, or `ExpiredError` is raised if one of its inputs is not retained.
         """
         async with self.directory.lock(self._get_lock_timeout_s()):
-            return await self._read_model()
+            return await (self._read_model() if version is None else self._reader.read_version(version))
 
     async def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
         """`get_model` for adapters. No upload of another process comes between the model and its files."""
@@ -101,31 +103,52 @@ class AsyncClient:
         while not (lock := call.try_lock()):
             await asyncio.sleep(POLL_INTERVAL_S)
         with closing(lock):
-            model = await self.get_model()
-            if (upload := await _run_step(dataset, call.prepare_upload, model)) is not None:
-                model = await self.sync(upload)
-            return await _run_step(dataset, call.select_model, model)
+            while True:
+                model = await self.get_model()
+                with ignore_replacement():
+                    if (upload := await _run_step(dataset, call.prepare_upload, model)) is not None:
+                        model = await self.sync(upload, base_version=model.version)
+                    return await _run_step(dataset, call.select_model, model)
 
     async def load_fit_parameters(self) -> Parameters | None:
         """Return the parameters of the last complete `fit`, or None before the first. Needs no cluster."""
         return await asyncio.to_thread(read_private_parameters, self.directory) or None
 
-    async def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
+    async def sync(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        *,
+        key: UploadKey | None = None,
+        base_version: int | None = None,
+    ) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors.
 
         A call with the `key` of one of the last 64 keyed uploads is its retry, in any process. With other
         parameters it raises `KeyConflictError`.
+
+        `base_version` is the version that `parameters` were trained from, by default the last one that this
+        client has returned. If a rollback has replaced it, the call raises `ModelReplacedError`.
         """
         with track_delivery() as delivery:
-            receipt, model = await self.submit_upload(parameters, delivery, returns_model=True, key=key)
+            receipt, model = await self.submit_upload(
+                parameters, delivery, returns_model=True, key=key, base_version=base_version
+            )
             assert model is not None
             self.directory.set_delivered(receipt)
         return model
 
-    async def upload(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Receipt:
-        """Upload `parameters` and return the durable acknowledgement. `key` is that of `sync`."""
+    async def upload(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        *,
+        key: UploadKey | None = None,
+        base_version: int | None = None,
+    ) -> Receipt:
+        """Upload `parameters` and return the durable acknowledgement. The options are those of `sync`."""
         with track_delivery() as delivery:
-            receipt, _ = await self.submit_upload(parameters, delivery, returns_model=False, key=key)
+            receipt, _ = await self.submit_upload(
+                parameters, delivery, returns_model=False, key=key, base_version=base_version
+            )
             self.directory.set_delivered(receipt)
         return receipt
 
@@ -136,15 +159,19 @@ class AsyncClient:
         returns_model: bool,
         stage_files: StageCallback | None = None,
         key: UploadKey | None = None,
+        base_version: int | None = None,
     ) -> tuple[Receipt, Model | None]:
         """Upload `parameters`. Equal ones are a retry until `directory.set_delivered` gets the receipt."""
         arrays = convert_to_arrays(parameters)
+        base_version = None if base_version is None else operator.index(base_version)
         is_locked = False
         try:
             async with self.directory.lock(self._get_lock_timeout_s()):
                 is_locked = True
                 await self.directory.wait_for_delivery(delivery)
-                receipt, model = await self._uploader.submit_upload(arrays, returns_model, stage_files, key)
+                receipt, model = await self._uploader.submit_upload(
+                    arrays, returns_model, stage_files, key, base_version
+                )
                 if model is not None:
                     model = await self._own_rows.restore_rows(model)
                     model = dataclasses.replace(

@@ -8,7 +8,7 @@ from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
-from fedkin.client.adapter_fit import lock_fit_call, read_private_parameters
+from fedkin.client.adapter_fit import ignore_replacement, lock_fit_call, read_private_parameters
 from fedkin.client.async_client import AsyncClient
 from fedkin.client.credentials import Credentials, load_credentials
 from fedkin.client.fit_call import FitCall
@@ -51,9 +51,9 @@ class Client:
     ) -> Self:
         return cls(load_credentials(path), state_directory, timeout_s=timeout_s)
 
-    def get_model(self) -> Model:
-        """Return the current cloud model. Version 0 holds the federation's initial parameters."""
-        return run_blocking(self._client.get_model())
+    def get_model(self, version: int | None = None) -> Model:
+        """Return the current cloud model, or a retained `version`. Version 0 holds the initial parameters."""
+        return run_blocking(self._client.get_model(version))
 
     def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
         """`get_model` for adapters. No upload of another process comes between the model and its files."""
@@ -85,22 +85,33 @@ class Client:
         dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
         call = FitCall(self.directory, dataset, parameters, local_parameters, key)
         with lock_fit_call(call):
-            model = self.get_model()
-            if (upload := call.prepare_upload(model)) is not None:
-                model = self.sync(upload)
-            return call.select_model(model)
+            while True:
+                model = self.get_model()
+                with ignore_replacement():
+                    if (upload := call.prepare_upload(model)) is not None:
+                        model = self.sync(upload, base_version=model.version)
+                    return call.select_model(model)
 
     def load_fit_parameters(self) -> Parameters | None:
         """Return the parameters of the last complete `fit`, or None before the first. Needs no cluster."""
         return read_private_parameters(self.directory) or None
 
-    def sync(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Model:
+    def sync(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        *,
+        key: UploadKey | None = None,
+        base_version: int | None = None,
+    ) -> Model:
         """Upload `parameters` and return the model blended from them and their neighbors.
 
         A call with the `key` of one of the last 64 keyed uploads is its retry, in any process. With other
         parameters it raises `KeyConflictError`.
+
+        `base_version` is the version that `parameters` were trained from, by default the last one that this
+        client has returned. If a rollback has replaced it, the call raises `ModelReplacedError`.
         """
-        return self.sync_and_apply(parameters, lambda model: model, key=key)
+        return self.sync_and_apply(parameters, lambda model: model, key=key, base_version=base_version)
 
     def sync_and_apply(
         self,
@@ -108,6 +119,7 @@ class Client:
         apply_model: Callable[[Model], T],
         stage_files: StageCallback | None = None,
         key: UploadKey | None = None,
+        base_version: int | None = None,
     ) -> T:
         """`sync` for adapters. Until `apply_model` has returned, equal parameters are a retry."""
 
@@ -115,11 +127,19 @@ class Client:
             assert model is not None
             return apply_model(model)
 
-        return self._run_upload(parameters, True, get_result, stage_files, key)
+        return self._run_upload(parameters, True, get_result, stage_files, key, base_version)
 
-    def upload(self, parameters: Mapping[str, ArrayLike], *, key: UploadKey | None = None) -> Receipt:
-        """Upload `parameters` and return the durable acknowledgement. `key` is that of `sync`."""
-        return self._run_upload(parameters, False, lambda receipt, _: receipt, key=key)
+    def upload(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        *,
+        key: UploadKey | None = None,
+        base_version: int | None = None,
+    ) -> Receipt:
+        """Upload `parameters` and return the durable acknowledgement. The options are those of `sync`."""
+        return self._run_upload(
+            parameters, False, lambda receipt, _: receipt, key=key, base_version=base_version
+        )
 
     def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
@@ -149,12 +169,15 @@ class Client:
         get_result: Callable[[Receipt, Model | None], T],
         stage_files: StageCallback | None = None,
         key: UploadKey | None = None,
+        base_version: int | None = None,
     ) -> T:
         """Record the delivery on the caller's thread, where a signal handler may raise at any point."""
         receipt = None
         try:
             with track_delivery() as delivery:
-                upload = self._client.submit_upload(parameters, delivery, returns_model, stage_files, key)
+                upload = self._client.submit_upload(
+                    parameters, delivery, returns_model, stage_files, key, base_version
+                )
                 receipt, model = run_blocking(upload)
                 result = get_result(receipt, model)
                 self.directory.set_delivered(receipt)

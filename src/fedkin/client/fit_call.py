@@ -32,7 +32,10 @@ class FitCall:
         parameters: Mapping[str, ArrayLike] | None,
         local_parameters: Mapping[str, ArrayLike] | None,
         key: UploadKey | None,
+        base_version: int | None = None,
     ) -> None:
+        """`base_version` is the version that `parameters` descend from, by default the client's last."""
+        self._base_version = directory.state.base_version if base_version is None else base_version
         self._path = directory.path / "fit.bin"
         self._directory, self._dataset, self._key_digest = directory, dataset, compute_key_digest(key)
         self._start = convert_to_arrays({} if parameters is None else parameters)
@@ -92,7 +95,7 @@ class FitCall:
                     -MAX_KEYED_UPLOAD_COUNT:
                 ]
             self._save_state()
-        if (receipt := model.receipt) is None and model.lineage:
+        if (receipt := model.receipt) is None and model.lineage and not model.replacement:
             own = model.lineage[0]
             receipt = Receipt(own.client_id, own.sequence, own.round_id, own.digest)
             self._directory.set_delivered(receipt)
@@ -132,6 +135,18 @@ class FitCall:
         models = {source: tensors | stored for source, stored in models.items()}
         self._selector = Selector(self._header.statistics, models)
         self._local = {name: models.get("cloud", self._local)[name] for name in self._local}
+        self._discard_replaced_models(model)
+
+    def _discard_replaced_models(self, model: Model) -> None:
+        """After a rollback, nothing but the local tensors may descend from the replaced versions."""
+        header, rollback_version = self._header, self._directory.state.rollback_version
+        if self._base_version is not None and self._base_version < rollback_version:
+            self._start = {}
+        if header.rollback_version < rollback_version:
+            header.rollback_version, header.start_sequence = rollback_version, None
+            models = self._selector.models
+            self._selector = Selector(models={"cloud": model.parameters | self._local} if models else {})
+            header.statistics = self._selector.statistics
 
     def _save_state(self) -> None:
         with self._directory.translate_os_errors():

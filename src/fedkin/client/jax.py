@@ -11,7 +11,7 @@ import jax.numpy as jnp
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.client.adapter_fit import lock_fit_call, read_private_parameters
+from fedkin.client.adapter_fit import ignore_replacement, lock_fit_call, read_private_parameters
 from fedkin.client.client import Client
 from fedkin.client.counters import is_counter
 from fedkin.client.fit_call import FitCall
@@ -103,7 +103,11 @@ class JaxAdapter(Generic[Tree]):
         )
 
     def sync(self, tree: Tree, *, key: UploadKey | None = None) -> Tree:
-        """Upload `tree` and return the blended model. `key` is that of `Client.sync`."""
+        """Upload `tree` and return the blended model. `key` is that of `Client.sync`.
+
+        After a rollback, `tree` is discarded, and the result is the model that the rollback has assigned.
+        """
+        base_version = self._get_base_version()
         names, treedef = list(_name_leaves(tree)), jax.tree.structure(tree)
         uploaded, saved_arrays = self._split_tree(tree)
 
@@ -113,7 +117,10 @@ class JaxAdapter(Generic[Tree]):
             result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
             return result
 
-        return self._client.sync_and_apply(uploaded, convert_model, self._prepare_staging(saved_arrays), key)
+        with ignore_replacement():
+            stage_file = self._prepare_staging(saved_arrays)
+            return self._client.sync_and_apply(uploaded, convert_model, stage_file, key, base_version)
+        return convert_model(self._client.get_model())
 
     def fit(
         self,
@@ -130,6 +137,7 @@ class JaxAdapter(Generic[Tree]):
 
         Counters and random keys advance only by the pass that is uploaded.
         """
+        base_version = self._get_base_version()
         start, start_arrays = (None, {}) if parameters is None else self._split_tree(parameters)
         trained_arrays: Parameters = {}
 
@@ -151,17 +159,23 @@ class JaxAdapter(Generic[Tree]):
             new_row_count,
             folds,
         )
-        with lock_fit_call(call := FitCall(self._client.directory, dataset, start, None, key)):
-            model, local_arrays = self._client.get_model_and_files(self._read_local_arrays)
-            self._convert_model(model, local_arrays)
-            local_arrays |= start_arrays
-            if (upload := call.prepare_upload(model)) is not None:
-                model, local_arrays = self._client.sync_and_apply(
-                    upload,
-                    lambda model: (model, self._read_local_arrays(model)),
-                    self._prepare_staging(trained_arrays),
-                )
-            return self._convert_model(call.select_model(model), local_arrays)
+        with lock_fit_call(call := FitCall(self._client.directory, dataset, start, None, key, base_version)):
+            while True:
+                model, local_arrays = self._client.get_model_and_files(self._read_local_arrays)
+                self._convert_model(model, local_arrays)
+                local_arrays |= start_arrays
+                with ignore_replacement():
+                    if (upload := call.prepare_upload(model)) is not None:
+                        model, local_arrays = self._client.sync_and_apply(
+                            upload,
+                            lambda model: (model, self._read_local_arrays(model)),
+                            self._prepare_staging(trained_arrays),
+                            base_version=model.version,
+                        )
+                    return self._convert_model(call.select_model(model), local_arrays)
+
+    def _get_base_version(self) -> int | None:
+        return self.model.version if hasattr(self, "model") else self._client.directory.state.base_version
 
     def _split_tree(self, tree: Tree) -> tuple[Parameters, Parameters]:
         """Return the arrays to upload, and those to save in the state directory."""

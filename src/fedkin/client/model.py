@@ -10,7 +10,7 @@ from fedkin.client.schemas import get_schema
 from fedkin.client.validation.selection import Choice
 from fedkin.protocol.errors import EncodingRequiredError, InvalidUploadError, UnavailableError
 from fedkin.protocol.int8 import ENCODING_KEY
-from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt
+from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt, Replacement
 from fedkin.protocol.schema import (
     METADATA_KEY,
     Encoding,
@@ -42,6 +42,8 @@ class Model:
     """Copies of the cluster's values, which neither own rows nor the caller's training change."""
     choice: Choice | None = None
     """What `parameters` consists of, if the model came from `fit`."""
+    replacement: Replacement | None = None
+    """Set from a rollback or an enrollment with `--like` until the client's next upload."""
 
     @property
     def cloud_parameters(self) -> Parameters:
@@ -49,8 +51,15 @@ class Model:
         cloud = self.replaced_tensors or self.parameters
         return {name: cloud[name] for name in self.parameters | cloud if name in cloud}
 
+    @property
+    def rollback_version(self) -> int:
+        """The version that a rollback has assigned, if the client has not uploaded since. Otherwise 0."""
+        return self.replacement.version if self.replacement and self.replacement.kind == "rollback" else 0
+
     def get_upload_sequence(self) -> int:
-        """Return the sequence of the client's own upload in the model, or 0 for the initial model."""
+        """Return the sequence of the last upload that the model is built from or replaces, or 0."""
+        if self.replacement:
+            return self.replacement.sequence
         return self.lineage[0].sequence if self.lineage else 0
 
 
@@ -106,5 +115,6 @@ def parse_model(body: bytearray, client_id: str, schema: Schema | None) -> tuple
         lineage=info.lineage,
         omitted_weight=info.omitted_weight,
         receipt=envelope.receipt,
+        replacement=info.replacement,
     )
     return model, schema

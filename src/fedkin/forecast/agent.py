@@ -34,7 +34,7 @@ from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.pooling.tables import RELATIVE_LEVELS_NAME, select_tables
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION, StoreSecret
-from fedkin.protocol.errors import ConfigurationError, FedkinError
+from fedkin.protocol.errors import ConfigurationError, FedkinError, ModelReplacedError
 from fedkin.protocol.schema import Bytes, Parameters
 
 T = TypeVar("T")
@@ -134,10 +134,26 @@ class Cycle:
         if (trained := self.candidates.get("trained")) is None:
             self._warnings.append("the history is too short to train on, so nothing was uploaded")
         elif "cloud" in self.candidates:
-            self._exchange_model(
-                "blended", lambda client: client.sync(trained.parameters | self._fingerprint)
-            )
+            self._sync_model(trained)
         return self._write_forecast()
+
+    def _sync_model(self, trained: Candidate) -> None:
+        """After a rollback, discard every model, and train again from the one that it has assigned."""
+        with self._report_errors("not synced"):
+            parameters, version = trained.parameters | self._fingerprint, trained.cloud_version or 0
+            try:
+                model = self._call_cluster(lambda client: client.sync(parameters, base_version=version))
+                if model.rollback_version <= version:
+                    return self._keep_model("blended", model)
+            except ModelReplacedError:
+                model = self._call_cluster(Client.get_model)
+            self._warnings.append(f"a rollback has replaced the models before version {model.version}")
+            self.candidates.clear()
+            self._keep_model("cloud", model)
+            self._save_candidate("cloud", self._adopted_path)
+            self._train_model()
+            if "trained" in self.candidates:
+                self._sync_model(self.candidates["trained"])
 
     def _fetch_first_model(self, client: Client) -> Model:
         model = client.get_model()
@@ -306,9 +322,11 @@ class Cycle:
     def _exchange_model(self, name: str, request_model: Callable[[Client], Model]) -> None:
         """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""
         with self._report_errors("not synced"):
-            model = self._call_cluster(request_model)
-            self._add_candidate(name, model.cloud_parameters, model.version)
-            self._save_candidate(name, self._cloud_path)
+            self._keep_model(name, self._call_cluster(request_model))
+
+    def _keep_model(self, name: str, model: Model) -> None:
+        self._add_candidate(name, model.cloud_parameters, model.version)
+        self._save_candidate(name, self._cloud_path)
 
     def _call_cluster(self, request: Callable[[Client], T]) -> T:
         """Return the answer. If it is late, first write the forecast that the store can make alone."""

@@ -82,6 +82,12 @@ class SequenceConflictError(ConflictError):
     code = "sequence_conflict"
 
 
+class ModelReplacedError(ConflictError):
+    """The upload was trained from a model that a rollback has replaced. It is never applied."""
+
+    code = "model_replaced"
+
+
 class ExpiredError(FedkinError):
     """The upload, receipt or lineage is older than its retention."""
 

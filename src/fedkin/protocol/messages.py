@@ -80,8 +80,25 @@ class LineageEntry(Struct, frozen=True, gc=False):
     weight: float
 
 
+class Replacement(Struct, frozen=True, gc=False):
+    """A version that an administrator has copied from another one: by a rollback, or as a first model."""
+
+    kind: Literal["rollback", "like"]
+    version: int
+    source_client_id: str
+    source_version: int
+    sequence: int
+    """The client's highest sequence at that time."""
+    round_id: int
+    time_ms: int
+    is_exact: bool = True
+    """False if inputs of the source were left out, since they were expired, erased, revoked or fenced off."""
+    is_initial: bool = False
+    """Whether it holds the initial parameters."""
+
+
 class ModelInfo(Struct, frozen=True):
-    """One version of a cloud model. The first lineage entry is the client's own upload."""
+    """One version of a cloud model. Without `replacement`, the first input is the client's own upload."""
 
     client_id: str
     version: int
@@ -89,6 +106,8 @@ class ModelInfo(Struct, frozen=True):
     lineage: list[LineageEntry]
     omitted_weight: float = 0.0
     """Fraction of the neighbor weight that is missing. It is 0 unless release 0.1.0 has built the model."""
+    replacement: Replacement | None = None
+    """Set for a copied version, and for later versions that have no later upload of the client."""
 
 
 class ModelEnvelope(Struct, frozen=True):

@@ -36,6 +36,8 @@ class Request:
     `ModelPendingError` ends the request, and the caller reads the model."""
     min_version: int | None = None
     """The highest version that the sender of an upload has received."""
+    base_version: int | None = None
+    """The version that an upload was trained from."""
     etag: str | None = None
     """The entity tag of the response that the caller has. If that is current, the status is 304."""
     base: Base | None = None

@@ -126,6 +126,8 @@ def _create_message(attempt: Attempt, common_headers: dict[str, str]) -> Message
         headers["Fedkin-Digest"] = request.digest
     if request.min_version:
         headers["Fedkin-Min-Version"] = str(request.min_version)
+    if request.base_version is not None:
+        headers["Fedkin-Base-Version"] = str(request.base_version)
     if request.etag:
         headers["If-None-Match"] = request.etag
     if attempt.preference:

@@ -8,7 +8,7 @@ from typing import Generic, SupportsFloat, TypeVar
 import numpy as np
 import torch
 
-from fedkin.client.adapter_fit import lock_fit_call, read_private_parameters
+from fedkin.client.adapter_fit import ignore_replacement, lock_fit_call, read_private_parameters
 from fedkin.client.client import Client
 from fedkin.client.fit_call import FitCall
 from fedkin.client.model import Model
@@ -53,6 +53,7 @@ class TorchAdapter(Generic[Module]):
     `keep_module=True` loads nothing, and `False` loads the whole state of the last sync. Without the
     argument, tensors from a newer checkpoint are kept, and replaced values are saved in the state directory.
     A local value that cannot be loaded raises `ConfigurationError`, unless `keep_unsaved_tensors` is set.
+    The model that a rollback has assigned replaces the federation's tensors in every case.
 
     Tensors are copied in place, so devices and optimizers stay valid, and no load hook runs. Instead
     `after_load(module)` runs after each load, to recompute values that are derived from the tensors.
@@ -74,6 +75,7 @@ class TorchAdapter(Generic[Module]):
         # Before the first request, which upgrades the state's format.
         self._has_old_state = client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
         self._check_load_code(structure, keep_module)
+        base_version = client.directory.state.base_version
         model, saved = client.get_model_and_files(
             lambda model: read_saved_tensors(path, model.get_upload_sequence())
         )
@@ -96,6 +98,9 @@ class TorchAdapter(Generic[Module]):
                 structure.tensors[key].requires_grad
                 for key in structure.find_keys(list(newer_names)).values()
             )
+        # No checkpoint shows whether it is older than a rollback, so only `keep_module` can vouch for it.
+        if model.rollback_version > ((base_version or model.version) if keep_module else 0):
+            self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
         values = self._select_local_tensors(structure) | compute_state_digests(
             structure.list_extra_state_layers()
         )
@@ -117,7 +122,8 @@ class TorchAdapter(Generic[Module]):
     def sync(self, *, key: UploadKey | None = None) -> Model:
         """Upload the module's tensors and copy the blend into it. On an error it is unchanged.
 
-        `key` is that of `Client.sync`.
+        `key` is that of `Client.sync`. After a rollback nothing is uploaded, and the module gets the model
+        that the rollback has assigned.
         """
         if self._has_private_model:
             raise ConfigurationError(
@@ -125,7 +131,9 @@ class TorchAdapter(Generic[Module]):
                 "the last sync with a new TorchAdapter(client, module, keep_module=False)"
             )
         try:
-            return self._upload_module(key, is_from_fit=False)
+            with ignore_replacement():
+                return self._upload_module(key, self.model.version, is_from_fit=False)
+            return self._load_synced_model(self._client.get_model(), ModuleStructure(self._module))
         except FedkinError as error:
             if not isinstance(error, InvalidUploadError):
                 self._module.state_dict()  # The hooks record the values, for a new adapter of this module.
@@ -147,6 +155,19 @@ class TorchAdapter(Generic[Module]):
         mean loss, and runs in evaluation mode without gradients. Optimizers, counters and extra states
         advance only by the uploaded pass. The next call starts from the last sync, not from the module.
         """
+        while True:
+            with ignore_replacement():
+                return self._fit_module(train, compute_loss, row_count, new_row_count, folds, key)
+
+    def _fit_module(
+        self,
+        train: Callable[[Module, RowIndexes], object],
+        compute_loss: Callable[[Module, RowIndexes], SupportsFloat],
+        row_count: int,
+        new_row_count: int,
+        folds: Folds,
+        key: UploadKey | None,
+    ) -> Model:
         module, structure = self._module, ModuleStructure(self._module)
         shared = self._read_shared_parameters(structure)
         previous_model, previous_state = self.model, self._copy_local_state()
@@ -190,7 +211,7 @@ class TorchAdapter(Generic[Module]):
 
         dataset = Dataset(train_parameters, evaluate_parameters, row_count, new_row_count, folds)
         start = shared if is_trained and not self._has_private_model else None
-        call = FitCall(self._client.directory, dataset, start, local, key)
+        call = FitCall(self._client.directory, dataset, start, local, key, self.model.version)
         try:
             with lock_fit_call(call):
                 model, saved = self._client.get_model_and_files(
@@ -259,7 +280,7 @@ class TorchAdapter(Generic[Module]):
     ) -> tuple[RestorePlan, set[str]]:
         """Return the plan, and the names of the values that are newer than the last sync."""
         path, newer_names = self._client.directory.path, set()
-        plan = RestorePlan(structure, self._list_loaded_keys(structure), saved, bool(self.model.lineage))
+        plan = RestorePlan(structure, self._list_loaded_keys(structure), saved, _has_uploaded(self.model))
         kept_names = list_program_constants(structure, saved) if keep_module is None else []
         plan.keep_values(kept_names)
         constants = [name for name in plan.changed_constants if name not in kept_names]
@@ -302,7 +323,7 @@ class TorchAdapter(Generic[Module]):
             key
             for key in self._cloud_tensors
             if structure.names[key] not in plan.saved.tensors
-            and (structure.is_counter(key) or not model.lineage)
+            and (structure.is_counter(key) or not _has_uploaded(model))
         ]
         self._load_cloud_tensors(structure, [key for key in keys if structure.names[key] not in kept_names])
         return structure
@@ -318,30 +339,35 @@ class TorchAdapter(Generic[Module]):
         with record_optimizers(self._module) as reset_optimizers:
             try:
                 is_trained = call.prepare_upload(model) is not None
-                return self._upload_module(None, is_from_fit=True) if is_trained else None
+                return self._upload_module(None, model.version, is_from_fit=True) if is_trained else None
             except BaseException as error:
                 is_refused = isinstance(error, FedkinError) and not isinstance(error, OutcomeUnknownError)
                 if is_refused or not is_trained:
                     reset_optimizers()
                 raise
 
-    def _upload_module(self, key: UploadKey | None, is_from_fit: bool) -> Model:
+    def _upload_module(self, key: UploadKey | None, base_version: int, is_from_fit: bool) -> Model:
         parameters = self._read_shared_parameters(structure := ModuleStructure(self._module))
         stage_file = self._local.prepare_staging(
             structure, dataclasses.replace(self._copy_local_state(), is_from_fit=is_from_fit)
         )
         self._recorder.install_hooks(structure, self._local.trained_names)
-
-        def load_model(model: Model) -> Model:
-            self._local.commit(model.get_upload_sequence())
-            self._set_model(model, structure)
-            self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
-            self._recorder.log.clear()
-            self._buffer_digests = compute_buffer_digests(structure)
-            return model
-
         with self._recorder.track_sync():
-            return self._client.sync_and_apply(parameters, load_model, stage_file, key)
+            return self._client.sync_and_apply(
+                parameters,
+                lambda model: self._load_synced_model(model, structure),
+                stage_file,
+                key,
+                base_version,
+            )
+
+    def _load_synced_model(self, model: Model, structure: ModuleStructure) -> Model:
+        self._local.commit(model.get_upload_sequence())
+        self._set_model(model, structure)
+        self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
+        self._recorder.log.clear()
+        self._buffer_digests = compute_buffer_digests(structure)
+        return model
 
     def _read_shared_parameters(self, structure: ModuleStructure) -> Parameters:
         """A federation may have a counter. It gets the value that the cluster already has."""
@@ -427,6 +453,10 @@ def _report_changed_behavior(message: str, may_be_old_program: bool) -> None:
     if may_be_old_program:
         raise ConfigurationError(message)
     _logger.warning(message)
+
+
+def _has_uploaded(model: Model) -> bool:
+    return model.get_upload_sequence() > 0
 
 
 def _select_unblended(parameters: Parameters) -> Parameters:

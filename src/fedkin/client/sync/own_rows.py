@@ -88,7 +88,7 @@ class OwnRows:
 
         def update_files() -> None:
             self._file.commit(model.get_upload_sequence())
-            if model.lineage:
+            if model.lineage and not model.replacement:
                 self._replace_rows(model)
             content = _encode_tensors(embeddings, _PREVIOUS_KEY)
             try:

@@ -2,7 +2,7 @@
 
 import dataclasses
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.transport import Request, Response, decode_json
@@ -17,7 +17,13 @@ from fedkin.client.sync.verification import (
     parse_any_version,
     parse_current_model,
 )
-from fedkin.protocol.errors import EncodingRequiredError, ExpiredError, FedkinError, NotFoundError
+from fedkin.protocol.errors import (
+    EncodingRequiredError,
+    ExpiredError,
+    FedkinError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedkin.protocol.messages import ClientStatus, ModelInfo, format_etag
 from fedkin.protocol.schema import Schema, compute_digest
 
@@ -44,6 +50,7 @@ class ClusterReader:
         self.path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
         self._token_digest = compute_digest(credentials.token.encode())[:32]
         self._model_cache = ModelCache(directory)
+        self._returned_version: int | None = None
         self.base_file = BaseFile(directory)
         transport.link = self.base_file.link
         # On a slow link, a new process continues like the one that last wrote the files, without a status.
@@ -52,6 +59,11 @@ class ClusterReader:
     @property
     def is_reconciled(self) -> bool:
         return self._is_reconciled and self.directory.is_confirmed and bool(self.directory.state.tensors)
+
+    def get_base_version(self) -> int:
+        """Return the version that the caller has. Another process of the directory may have a later one."""
+        version = self._returned_version
+        return (self.directory.state.base_version or 0) if version is None else version
 
     def invalidate_reconciliation(self) -> None:
         self._is_reconciled = False
@@ -90,8 +102,21 @@ class ClusterReader:
             timeout_s=timeout_s,
         )
 
-    async def read_model(self) -> Model:
-        return await self.save_model(await self.fetch_model())
+    async def read_model(self, is_returned: bool = True) -> Model:
+        return await self.save_model(await self.fetch_model(), is_returned)
+
+    async def read_version(self, version: int) -> Model:
+        """Return a retained version. It changes neither the version floor nor the base of the next upload."""
+        await self.load_schema()
+
+        def parse_response(response: Response) -> Model:
+            model, _ = parse_any_version(self.directory, response.body)
+            if model.version != version:
+                raise UnavailableError(f"the response has model version {model.version}, expected {version}")
+            return model
+
+        request = Request("GET", path := f"{self.path}/models/{version:d}", range_path=path)
+        return await self.transport.send(request, parse_response)
 
     async def fetch_model(self, allows_stale: bool = True) -> ReceivedModel:
         # The floor of a restored directory may be below a version that the caller has received.
@@ -116,9 +141,15 @@ class ClusterReader:
             await self._fetch_schema()
             return await self.transport.send(request, parse_response)
 
-    async def save_model(self, received: ReceivedModel, **changes: object) -> Model:
-        """Raise the version floor, together with `changes`, before the caller can change the arrays."""
-        model = received.model
+    async def save_model(self, received: ReceivedModel, is_returned: bool = True, **changes: Any) -> Model:
+        """Raise the version floor, together with `changes`, before the caller can change the arrays.
+
+        Without `is_returned`, the caller does not get the model, and keeps training from an earlier one.
+        """
+        model, state = received.model, self.directory.state
+        changes["rollback_version"] = max(state.rollback_version, model.rollback_version)
+        if is_returned or state.base_version is None:
+            changes["base_version"] = model.version
         if (floor := self.directory.state.version) is not None and model.version > floor + _MIN_RESTORE_JUMP:
             await self.transport.accept_any_node_count()
         if self._is_reconciled:
@@ -128,6 +159,8 @@ class ClusterReader:
         await self.directory.save_schema(
             received.schema, version=model.version, version_digest=model.digest, **changes
         )
+        if is_returned:
+            self._returned_version = model.version
         if received.body is not None:
             self._model_cache.write_body(received.body)
             self.base_file.save_model(received.body)

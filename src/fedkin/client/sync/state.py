@@ -52,11 +52,13 @@ class UploadEntry(msgspec.Struct, frozen=True, array_like=True):
     """Set once the upload is known to be applied."""
     key_digest: str | None = None
     """Of the caller's `key`, which identifies a retry also after the result was delivered."""
+    base_version: int = 0
+    """The version that the parameters were trained from. Every attempt states the same one."""
 
 
 class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1, 2, 3, 4] = FORMAT_VERSION
-    """2 added `initial_digest`, 3 the fields after it, and 4 `UploadEntry.key_digest`."""
+    """2 added `initial_digest`, 3 the fields after it, and 4 those from `base_version` on."""
     generation: int = 0
     """Number of writes so far."""
     federation: str
@@ -78,6 +80,10 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     token_digest: str | None = None
     """Of the token with which the federation was last found to be this directory's."""
     version_0_digest: str | None = None
+    base_version: int | None = None
+    """The last version whose parameters a caller has got. A status raises only `version`."""
+    rollback_version: int = 0
+    """The version of the last rollback that the client has seen."""
 
     def get_pending_upload(self) -> UploadEntry | None:
         return self.uploads[-1] if self.pending_digest is not None else None
@@ -157,10 +163,11 @@ class StateDirectory:
         rounding_seed: int = 0,
         key_digest: str | None = None,
         replaces: UploadEntry | None = None,
+        base_version: int = 0,
     ) -> UploadEntry:
         """Assign the next sequence to `payload` and sync both to disk. Only `replaces` may be pending."""
         sequence = self.state.highest_sequence + 1
-        entry = UploadEntry(sequence, digest, parameter_digest, rounding_seed, key_digest=key_digest)
+        entry = UploadEntry(sequence, digest, parameter_digest, rounding_seed, None, key_digest, base_version)
         uploads = (*(other for other in self.state.uploads if other != replaces), entry)
         undelivered = [*(other for other in self.list_undelivered_uploads() if other != replaces), entry]
         keyed = [other for other in uploads if other.key_digest is not None]
@@ -323,7 +330,10 @@ class StateDirectory:
                 parameter_digest,
                 state.acknowledged_sequence + 1,
             )
-            return msgspec.structs.replace(state, uploads=(entry,))
+            state = msgspec.structs.replace(state, uploads=(entry,))
+        if state.base_version is None and (version := state.version) is not None:  # Formats 1 to 3.
+            uploads = tuple(msgspec.structs.replace(each, base_version=version) for each in state.uploads)
+            state = msgspec.structs.replace(state, base_version=version, uploads=uploads)
         return state
 
     @contextmanager

@@ -21,6 +21,7 @@ from fedkin.protocol.errors import (
     FedkinError,
     InvalidUploadError,
     ModelPendingError,
+    ModelReplacedError,
     OutcomeUnknownError,
     SequenceConflictError,
     UnavailableError,
@@ -54,10 +55,11 @@ class Uploader:
         returns_model: bool,
         stage_files: StageCallback | None,
         key: UploadKey | None,
+        base_version: int | None,
     ) -> UploadResult:
         """Retry the upload of `key` or the undelivered one of `parameters`, or else start a new one."""
         try:
-            return await self._deliver_parameters(parameters, returns_model, stage_files, key)
+            return await self._deliver_parameters(parameters, returns_model, stage_files, key, base_version)
         except ModelPendingError:
             raise
         except (UnavailableError, OutcomeUnknownError) as error:
@@ -87,6 +89,8 @@ class Uploader:
                 await self._send_unless_superseded(entry, payload)
         except UnavailableError as error:
             raise _create_unknown_outcome_error(entry, error) from error
+        except ModelReplacedError as error:
+            _logger.warning("upload %d is discarded: %s", entry.sequence, error)
         except ExpiredError as error:
             raise OutcomeUnknownError(f"{error}. Call again to continue without it") from error
 
@@ -96,6 +100,7 @@ class Uploader:
         returns_model: bool,
         stage_files: StageCallback | None,
         key: UploadKey | None,
+        base_version: int | None,
     ) -> UploadResult:
         directory, reader, key_digest = self._directory, self._reader, compute_key_digest(key)
         if schema := directory.load_schema():
@@ -104,7 +109,7 @@ class Uploader:
         if not reader.is_reconciled:
             await reader.reconcile_state()
         if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
-            await self._own_rows.restore_rows(await reader.read_model())
+            await self._own_rows.restore_rows(await reader.read_model(is_returned=False))
         schema = await reader.load_schema()
         entry = self._find_earlier_upload(parameters, key)
         if entry and key_digest and entry.key_digest is None:
@@ -126,7 +131,10 @@ class Uploader:
             digest if schema is schema.declared else _compute_parameter_digest(schema, parameters)
         )
         await self._own_rows.stage_upload(parameters, sequence, digest)
-        entry = await directory.add_pending_upload(payload, digest, parameter_digest, sequence, key_digest)
+        base_version = reader.get_base_version() if base_version is None else base_version
+        entry = await directory.add_pending_upload(
+            payload, digest, parameter_digest, sequence, key_digest, base_version=base_version
+        )
         return await self._send_until_unused(entry, payload, returns_model, is_retry=False)
 
     def _find_earlier_upload(self, parameters: Parameters, key: UploadKey | None) -> UploadEntry | None:
@@ -197,6 +205,7 @@ class Uploader:
                 entry.rounding_seed,
                 entry.key_digest,
                 replaces=entry,
+                base_version=entry.base_version,
             )
         await self._remove_upload(entry)
         raise SequenceConflictError(
@@ -210,6 +219,7 @@ class Uploader:
         path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
         body = (await self._reader.load_schema()).header, payload
         request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest, is_resumable=True)
+        request.base_version = entry.base_version
         request.range_path = f"{self._reader.path}/model" if returns_model else None
         if base := self._reader.base_file.load_base():
             difference = encode_difference(base, *body)
@@ -246,7 +256,8 @@ class Uploader:
             request = dataclasses.replace(request, path=request.path.partition("?")[0], may_be_applied=True)
             (receipt, _), received = await self._send_request(entry, request, returns_model=False), None
         except FedkinError as error:
-            if not request.may_be_applied or (isinstance(error, InvalidUploadError) and not entry.round_id):
+            is_final = isinstance(error, InvalidUploadError | ModelReplacedError) and not entry.round_id
+            if is_final or not request.may_be_applied:
                 await self._remove_upload(entry)
             raise
         return await self._record_receipt(entry, receipt, received, returns_model)
@@ -275,7 +286,7 @@ class Uploader:
             )
         # Another copy of this client may have uploaded a higher sequence.
         changes = self._list_changes(entry, receipt, received.model.get_upload_sequence())
-        model = await self._reader.save_model(received, **changes)
+        model = await self._reader.save_model(received, True, **changes)
         return receipt, dataclasses.replace(model, receipt=receipt)
 
     def _list_changes(self, entry: UploadEntry, receipt: Receipt, sequence: int) -> dict[str, object]:
@@ -333,8 +344,8 @@ class Uploader:
 
 
 def _is_reset_model(model: Model) -> bool:
-    """Only an erasure or a restore gives the initial model a version above 0."""
-    return model.version > 0 and not (model.lineage or model.is_stale)
+    """Whether an erasure or a restore has given the initial model a version above 0."""
+    return model.version > 0 and not (model.lineage or model.is_stale or model.replacement)
 
 
 def _encode_again(schema: Schema, parameters: Parameters, client_id: str, entry: UploadEntry) -> Bytes | None:

@@ -22,6 +22,8 @@ class Header(msgspec.Struct):
     """Of the parameters that the last call has trained for its upload."""
     key_digests: list[str] = []
     """Of the last complete calls that had a key."""
+    rollback_version: int = 0
+    """Of the last rollback before the models were trained."""
     tensors: list[TensorSpec] = []
     sources: list[Source] = []
 

@@ -147,6 +147,14 @@ class ClientRoutes:
         header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
         return select_range(request, _create_tensor_response(header, runtime.initial_payload))
 
+    @route("GET", CLIENT_PATH + "/models/{version}", "client_or_admin", bytes)
+    async def get_version(self, request: Request) -> Response:
+        """Get one version of the cloud model, as long as all of its inputs are retained."""
+        version = request.get_integer("version")
+        caller = _admit_read(request, returns_payload=True)
+        reply = await self._node.service.get_version(caller, version)
+        return select_range(request, await self._create_model_response(caller, reply, None))
+
     @route("GET", CLIENT_PATH + "/models/{version}/lineage", "client_or_admin", ModelInfo)
     async def get_lineage(self, request: Request) -> Response:
         """Get the digest and the weighted inputs of one version of the cloud model."""

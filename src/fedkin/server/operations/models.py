@@ -130,19 +130,10 @@ class ModelReader:
             return runtime.initial_payload if caller.schema is caller.schema.declared else None
         if not 0 < version <= client.version or client.is_version_erased(version):
             return None
-        model = await self._history.find_model(runtime, client.client_id, version)
-        if not model or model.blend.digest != digest:
+        try:
+            return await self._blend_version(caller, version, digest)
+        except _DigestMismatchError:
             return None
-        inputs = await self._find_inputs(runtime, model)
-        clients = runtime.federation.clients
-        if not all(
-            self._context.is_retained(each) and each.sequence > clients[each.client_id].erased_sequence
-            for each in inputs
-        ):
-            return None
-        plan = plan_repeat(runtime.federation, inputs, model.get_weights())
-        payload, blended_digest = await self._coordinator.blend_model(runtime, plan)
-        return payload if blended_digest == digest else None
 
     async def get_lineage(self, caller: Caller, version: int) -> ModelInfo:
         runtime, client = get_client(self._context, caller)
@@ -158,6 +149,30 @@ class ModelReader:
         if not (model := await self._history.find_model(runtime, client.client_id, version)):
             raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
         return describe_model(model, await self._find_inputs(runtime, model))
+
+    async def read_version(self, caller: Caller, version: int) -> CloudModel:
+        """Blend a retained version again. Raises `ExpiredError` if one of its inputs is not retained."""
+        info = await self.get_lineage(caller, version)
+        if not info.lineage:
+            return CloudModel(info, get_client(self._context, caller)[0].initial_payload)
+        if (payload := await self._blend_version(caller, version, info.digest)) is None:
+            raise ExpiredError(f"an input of version {version} is older than upload_retention_s, or erased")
+        return CloudModel(info, payload)
+
+    async def _blend_version(self, caller: Caller, version: int, digest: str) -> Bytes | None:
+        """Return None if the version has another digest, or one of its inputs is not retained."""
+        runtime, client = get_client(self._context, caller)
+        model = await self._history.find_model(runtime, client.client_id, version)
+        if not model or model.blend.digest != digest:
+            return None
+        inputs = await self._find_inputs(runtime, model)
+        clients = runtime.federation.clients
+        if not all(
+            self._context.is_retained(each) and each.sequence > clients[each.client_id].erased_sequence
+            for each in inputs
+        ):
+            return None
+        return (await self._blend_inputs(runtime, model, inputs)).payload
 
     async def _recompute_or_replace_model(
         self, runtime: FederationRuntime, client: Client
@@ -178,7 +193,11 @@ class ModelReader:
         if not (model := client.model):
             info = _describe_initial_model(runtime, client, client.version)
             return CloudModel(info, runtime.initial_payload)
-        inputs = await self._find_inputs(runtime, model)
+        return await self._blend_inputs(runtime, model, await self._find_inputs(runtime, model))
+
+    async def _blend_inputs(
+        self, runtime: FederationRuntime, model: Model, inputs: list[Upload]
+    ) -> CloudModel:
         plan = plan_repeat(runtime.federation, inputs, model.get_weights())
         payload, digest = await self._coordinator.blend_model(runtime, plan)
         if digest != model.blend.digest:

@@ -91,6 +91,11 @@ class SyncService:
         await self._context.ledger.wait_until_current()
         return await self._models.get_lineage(caller, version)
 
+    async def get_version(self, caller: Caller, version: int) -> ModelReply:
+        await self._context.ledger.wait_until_current()
+        info, payload = await self._models.read_version(caller, version)
+        return ModelReply(ModelEnvelope(info), payload)
+
     async def get_client_status(self, caller: Caller) -> ClientStatus:
         await self._context.ledger.wait_until_current()
         runtime, client = get_client(self._context, caller)
