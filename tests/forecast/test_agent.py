@@ -144,7 +144,8 @@ def test_agent_sends_only_tensors_and_protocol_fields(store):
             headers = {line.decode().removesuffix("\r\n") for line in iter(stream.readline, b"\r\n")}
             headers -= {"Prefer: failover", "Prefer: failover, redirect"}
             if match := re.fullmatch(rf"PUT {path}/uploads/(\d)\?return=model HTTP/1.1\r\n", request_line):
-                assert headers - {"Expect: 100-continue"} == upload_headers
+                base_header = f"Fedkin-Base-Version: {int(match[1]) - 1}"
+                assert headers - {"Expect: 100-continue"} == {*upload_headers, base_header}
                 expected_body = (
                     schema.header + schema.pack(store.federation.get_upload(int(match[1]))).tobytes()
                 )
@@ -429,10 +430,10 @@ def test_full_state_disk_gives_a_forecast_and_a_failure_status(store, monkeypatc
 def test_forecast_is_written_while_a_request_is_unanswered(store, monkeypatch, method):
     send_request = getattr(Client, method)
 
-    def send_after_the_forecast(*arguments):
+    def send_after_the_forecast(*arguments, **options):
         wait_until((store.directory / "forecast.report.json").exists, "a forecast is written", 120)
         assert store.read_report()["adopted_model"] == "trained"
-        return send_request(*arguments)
+        return send_request(*arguments, **options)
 
     monkeypatch.setattr(Client, method, send_after_the_forecast)
     assert "synced to version 1" in store.run_command()
