@@ -1,6 +1,6 @@
 """Measures `fedkin store run` over several cycles on 2 cores, with 3,000 products and two years of sales.
 
-python benchmarks/store_cycle.py [--cycle-count 10] [--exports wide.csv]
+python benchmarks/store_cycle.py [--cycle-count 8] [--exports wide.csv] [--idle]
 
 Memory is the resident size of the agent and all its child processes, summed every 10 ms. It counts shared
 libraries once per process, so it exceeds what the processes hold in their cgroup.
@@ -10,15 +10,19 @@ import argparse
 import contextlib
 import os
 import statistics
+import subprocess
 import sys
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import polars as pl
 import psutil
 
+from faults.shaped_link import ShapedLink
 from fedkin.client.credentials import save_credentials
+from fedkin.forecast.idle_cycles import REFRESH_INTERVAL_CYCLE_COUNT, SETTLING_CYCLE_COUNT
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.testing import LocalCluster
 
@@ -148,21 +152,45 @@ def measure_agent(directory: Path, export: Path, cycle_count: int) -> str:
     return f"{statistics.median(np.diff(times)):.1f} s | {memory}"
 
 
+def measure_idle_cycles(directory: Path, export: Path, link: ShapedLink) -> None:
+    """Print the time and the TLS bytes of each cycle with unchanged sales, up to the first refresh."""
+    options = ["--credentials", "store.toml", "--catalog", "catalog.csv", "--sales", str(export), "--once"]
+    for index in range(SETTLING_CYCLE_COUNT + REFRESH_INTERVAL_CYCLE_COUNT):
+        link.reset_counts()
+        start_time = time.perf_counter()
+        command = [sys.executable, "-m", "fedkin", "store", "run", *options]
+        output = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=True).stdout
+        kind = "full" if " wrote " in output else "idle"
+        duration_s = time.perf_counter() - start_time
+        print(
+            f"cycle {index + 1}: {kind}, {duration_s:.1f} s, bytes up and down {link.byte_counts}", flush=True
+        )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cycle-count", type=int, default=3)
     parser.add_argument("--exports", nargs="+", choices=EXPORTS, default=EXPORTS)
     parser.add_argument("--export-directory", type=Path, help="Keeps the exports for the next run.")
+    parser.add_argument("--idle", action="store_true", help="Measure idle cycles at 1 Mbit/s and 60 ms.")
     arguments = parser.parse_args()
-    with LocalCluster(1) as cluster:
+    if arguments.cycle_count > SETTLING_CYCLE_COUNT:
+        parser.error(f"--cycle-count is above {SETTLING_CYCLE_COUNT}, after which cycles are idle")
+    with LocalCluster(1, tls=arguments.idle) as cluster, ShapedLink(cluster.endpoints, 125_000, 0.06) as link:
         directory = cluster.directory
-        cluster.create_federation("chain", create_initial_parameters(PRODUCT_COUNT))
-        save_credentials(cluster.create_credentials("chain", ["store"])[0], directory / "store.toml")
+        cluster.create_federation("chain", create_initial_parameters(PRODUCT_COUNT), encoding="int8")
+        (credentials,) = cluster.create_credentials("chain", ["store"])
+        if arguments.idle:
+            credentials = msgspec.structs.replace(credentials, endpoints=link.endpoints)
+        save_credentials(credentials, directory / "store.toml")
         products = [f"{index:013d}" for index in range(PRODUCT_COUNT)]
         pl.DataFrame({"product": products}).write_csv(directory / "catalog.csv")
         for name in arguments.exports:
             if not (export := (arguments.export_directory or directory).resolve() / name).exists():
                 write_export(export)
+            if arguments.idle:
+                measure_idle_cycles(directory, export, link)
+                continue
             result = measure_agent(directory, export, arguments.cycle_count)
             print(f"| {name} | {export.stat().st_size / 1e6:.0f} MB | {result} |", flush=True)
 

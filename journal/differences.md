@@ -47,14 +47,3 @@ The extra connections came from timers that assumed a fast link: the probe after
 
 The IETF's draft creates an upload resource for each upload, which every plain sync would pay for. Here the URL already names the upload, so a node keeps
 a body only once it is interrupted, and the client compares the digest of that prefix. `Upload-Offset`, and a query that ends the old request, come from the draft.
-
-## Idle cycles: measured, not built
-
-An agent with unchanged sales could run 8 cycles and then every 8th, or 19 of a day's 96. WAPE of 16 synthetic stores that start untrained
-(`python -m experiments.link.idle_cycles`, without the agent's adoption step):
-
-| Seed | 8 syncs | 19 syncs | 96 syncs |
-|---|---|---|---|
-| 0 | 0.1712 | 0.1712 | 0.1694 |
-| 1 | 0.1526 | 0.1530 | 0.1552 |
-| 2 | 0.1721 | 0.1723 | 0.1737 |

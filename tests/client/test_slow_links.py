@@ -6,6 +6,7 @@ import json
 import math
 import re
 import socket
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import msgspec
@@ -14,7 +15,9 @@ import pytest
 
 from faults.shaped_link import DOWN, UP, ShapedLink
 from fedkin.client.http.link import Link
+from fedkin.protocol.differences import DifferenceDeclinedError
 from fedkin.protocol.schema import Schema, compute_digest
+from fedkin.server.http.differences import BaseLoader
 from fedkin.server.http.partial_bodies import PartialBodies
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, single_node
@@ -244,3 +247,28 @@ def test_ranges_select_bytes_of_the_body(federation, path):
     assert send_request(federation, "GET", path, {"Range": f"bytes={size_bytes}-"})[0] == 416
     for headers in ({"Range": "bytes=0-1,5-6"}, {"Range": "bytes=1-", "If-Range": '"1"'}):
         assert send_request(federation, "GET", path, headers)[::2] == (200, body)
+
+
+async def test_busy_node_declines_differences_before_it_blends_a_base():
+    """A node is busy above `MAX_QUEUE_DELAY_S`, and once bases have used up its budget."""
+    blended_federations = []
+
+    async def recompute_payload(caller, version, digest):
+        blended_federations.append(caller.federation)
+        return b"payload"
+
+    def create_request(federation, coding="identity"):
+        caller = SimpleNamespace(federation=federation, schema=SimpleNamespace(size_bytes=2**30))
+        headers = {"fedkin-base": f"1-{'0' * 64}", "content-encoding": coding}
+        return SimpleNamespace(caller=caller, headers=headers, admit=lambda key, size_bytes: None)
+
+    node = SimpleNamespace(queue_delay_s=0.3, models=SimpleNamespace(recompute_payload=recompute_payload))
+    loader = BaseLoader(node)
+    assert await loader.load_base(create_request("first"), None) is None
+    with pytest.raises(DifferenceDeclinedError, match="this node is busy"):
+        await loader.load_base(create_request("first", "fedkin-difference"), None)
+    node.queue_delay_s = 0.2
+    assert (await loader.load_base(create_request("first"), None)).payload == b"payload"
+    with pytest.raises(DifferenceDeclinedError, match="this node is busy"):
+        await loader.load_base(create_request("first", "fedkin-difference"), None)
+    assert blended_federations == ["first"]

@@ -3,6 +3,7 @@
 import datetime
 import functools
 import logging
+from importlib import metadata
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -152,24 +153,45 @@ def run_agent(
 ) -> None:
     """Train on the sales, sync, and write a forecast. The files are read again in each cycle."""
     # Imported here, since `inspect` and the process that repeats the cycle need none of these.
+    from fedkin.client.client import Client
     from fedkin.client.credentials import load_credentials
     from fedkin.forecast.agent_state import open_state
     from fedkin.forecast.catalog import read_catalog
     from fedkin.forecast.completeness import read_unchanged_file
-    from fedkin.forecast.order_plan import OrderPlan
+    from fedkin.forecast.idle_cycles import CycleCounter, compute_input_digest
+    from fedkin.forecast.output_paths import list_output_paths
 
     if output_path.suffix.lower() not in (".csv", ".xlsx"):
         raise click.BadParameter(f"{output_path} must end in .csv or .xlsx", param_hint="--output")
     state_directory = state_directory or credentials_path.with_suffix(".state")
     credentials = load_credentials(credentials_path)
     with open_state(credentials, state_directory) as (directory, client):
+        options = {
+            name: value
+            for name, value in sorted(click.get_current_context().params.items())
+            if name not in ("interval_minutes", "exit_with_parent")
+        }
+        input_digest = compute_input_digest(
+            sales_path,
+            [catalog_path, credentials_path],
+            reader.options,
+            (metadata.version("fedkin"), options),
+        )
+        counter = CycleCounter(directory, input_digest, list_output_paths(output_path))
+        if isinstance(client, Client) and counter.try_skip_cycle(client):
+            click.echo(
+                f"{datetime.datetime.now():%Y-%m-%d %H:%M:%S} kept {output_path}: the sales are unchanged, "
+                f"and version {counter.version} has settled. Idle cycles before the next sync: "
+                f"{counter.count_remaining_idle_cycles()}"
+            )
+            return
         sales = read_unchanged_file(sales_path, functools.partial(reader.read_file, is_for_forecast=True))
         catalog = read_catalog(catalog_path, sales, **catalog_options)
         # JAX is loaded after the reader has returned its memory.
         from fedkin.forecast.agent import AgentSettings, Cycle
-        from fedkin.forecast.output import get_lead_time_path
+        from fedkin.forecast.order_plan import OrderPlan
 
-        for path in (output_path, get_lead_time_path(output_path)):
+        for path in list_output_paths(output_path):
             if path.exists() and any(map(path.samefile, (credentials_path, sales_path, catalog_path))):
                 raise click.BadParameter(f"{path} is an input file", param_hint="--output")
         plan = OrderPlan(
@@ -199,7 +221,10 @@ def run_agent(
             *(f"rows left out: {issue}" for issue in sales.excluded),
         ]
         del sales  # Frees the rows before training.
-        _print_report(cycle.run(), output_path, credentials)
+        report = cycle.run()
+        if report.cloud_version is not None and cycle.permanent_error is None:
+            counter.record_sync(report.cloud_version)
+        _print_report(report, output_path, credentials)
     for note in notes:
         click.echo(f"  {note}")
     if cycle.permanent_error is not None:

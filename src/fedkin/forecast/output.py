@@ -11,6 +11,7 @@ import polars as pl
 import xlsxwriter
 
 from fedkin.forecast.local_data import Backtest, BulkSale
+from fedkin.forecast.output_paths import get_lead_time_path, get_report_path
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import open_atomically, remove_temporary_files
 
@@ -38,14 +39,6 @@ class CycleReport(msgspec.Struct, kw_only=True):
     bulk_sales: list[BulkSale]
     """Left out of the estimates."""
     warnings: list[str]
-
-
-def get_report_path(forecast_path: Path) -> Path:
-    return forecast_path.with_suffix(".report.json")
-
-
-def get_lead_time_path(forecast_path: Path) -> Path:
-    return forecast_path.with_suffix(".lead-time" + forecast_path.suffix)
 
 
 def write_forecast(path: Path, forecast: pl.DataFrame, lead_time: pl.DataFrame, report: CycleReport) -> None:
