@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from fedkin import ConfigurationError, InvalidRequestError, OutcomeUnknownError
+from fedkin import ConfigurationError, InvalidRequestError, OutcomeUnknownError, UploadTooLargeError
 from fedkin.client.admin.audit import audit_model
 from fedkin.protocol.messages import FederationSettings
 from fedkin.testing import LocalCluster
@@ -185,3 +185,14 @@ def test_code_of_the_manual_syncs(cluster, create_federation, tmp_path):  # noqa
     for key, rows in {"a": blocks[:1], "b": blocks[1:]}.items():
         np.testing.assert_array_equal(code["decode_tensor"](rows, initial[key]), expected.parameters[key])
         np.testing.assert_allclose(expected.parameters[key], trained[key], atol=0.03)
+
+
+def test_size_limit_applies_to_the_encoded_bytes(create_federation):  # noqa: F811
+    parameters = {"weights": np.zeros(2**24 + 1, np.float32)}
+    with LocalCluster(1) as cluster:
+        with pytest.raises(UploadTooLargeError, match="67108868 bytes in the encoding 'float32'"):
+            create_federation(cluster, parameters)
+        with pytest.raises(UploadTooLargeError, match="bytes in the encoding 'int8'"):
+            create_federation(cluster, {"a": np.ones(1), "b": np.zeros(2**26, np.uint8)}, encoding="int8")
+        client = create_federation(cluster, parameters, encoding="int8").create_client(timeout_s=60)
+        assert (client.sync({"weights": parameters["weights"] + 1}).parameters["weights"] == 1).all()

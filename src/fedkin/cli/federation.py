@@ -24,10 +24,12 @@ from fedkin.protocol.messages import (
 )
 from fedkin.protocol.schema import (
     FLOAT_DTYPES,
+    MAX_DECLARED_BYTES,
     MAX_PAYLOAD_BYTES,
     Encoding,
     Parameters,
     Schema,
+    get_max_initial_body_bytes,
     load_parameters,
 )
 from fedkin.protocol.statistics import find_unlisted_statistics
@@ -174,9 +176,10 @@ def show_federation(admin: AdminClient, name: str, as_json: bool) -> None:
 
 
 def _read_parameters(path: Path) -> Parameters:
-    if (size_bytes := path.stat().st_size) > 2 * MAX_PAYLOAD_BYTES:
+    if (size_bytes := path.stat().st_size) > get_max_initial_body_bytes("int8"):
         raise ConfigurationError(
-            f"{path} has {size_bytes} bytes; the limit of a model is {MAX_PAYLOAD_BYTES}"
+            f"{path} has {size_bytes} bytes; the limit of a model is {MAX_PAYLOAD_BYTES} in the federation's "
+            f"encoding, and {MAX_DECLARED_BYTES} before it"
         )
     try:
         return load_parameters(path.read_bytes())

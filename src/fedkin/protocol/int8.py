@@ -15,10 +15,11 @@ import blake3
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedkin.protocol.errors import InvalidUploadError
+from fedkin.protocol.errors import InvalidUploadError, UploadTooLargeError
 from fedkin.protocol.schema import (
     DTYPES,
     FLOAT_LIMITS,
+    MAX_PAYLOAD_BYTES,
     Buffer,
     Bytes,
     Encoding,
@@ -60,8 +61,14 @@ class EncodedTensor(NamedTuple):
 
 
 def create_schema(encoding: Encoding, declared: Schema, initial_payload: Buffer) -> Schema:
-    """Return the schema of the payloads that travel and are stored in a federation."""
-    return Int8Schema(declared, initial_payload) if encoding == "int8" else declared
+    """Return the schema of the payloads that travel and are stored in a federation, if they fit."""
+    schema = Int8Schema(declared, initial_payload) if encoding == "int8" else declared
+    if schema.size_bytes > MAX_PAYLOAD_BYTES:
+        raise UploadTooLargeError(
+            f"model has {schema.size_bytes} bytes in the encoding {encoding!r}; "
+            f"the limit is {MAX_PAYLOAD_BYTES}"
+        )
+    return schema
 
 
 def compute_exponents(magnitudes: NDArray[Any]) -> Any:

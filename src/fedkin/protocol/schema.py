@@ -26,6 +26,9 @@ Buffer: TypeAlias = bytes | bytearray | memoryview | Bytes
 Encoding: TypeAlias = Literal["float32", "int8"]
 
 MAX_PAYLOAD_BYTES = 64 * 2**20
+"""In the federation's encoding."""
+MAX_DECLARED_BYTES = 248 * 2**20
+"""Of the initial parameters, which are never encoded. As `int8`, so many float32 fill the payload limit."""
 MAX_TENSOR_COUNT = 2048
 MAX_TENSOR_NAME_LENGTH = 200
 HEADER_ALLOWANCE_BYTES = 16 * 2**10
@@ -90,6 +93,10 @@ def get_payload_start(body: bytes | bytearray) -> int:
     return 8 + int.from_bytes(body[:8], "little")
 
 
+def get_max_initial_body_bytes(encoding: Encoding) -> int:
+    return MAX_INITIAL_HEADER_BYTES + (MAX_DECLARED_BYTES if encoding == "int8" else MAX_PAYLOAD_BYTES)
+
+
 def compute_digest(payload: Buffer) -> str:
     """Return the hexadecimal BLAKE3 hash of a payload."""
     return blake3.blake3(view_bytes(payload).data).hexdigest()
@@ -132,13 +139,14 @@ class Schema:
 
     @classmethod
     def from_parameters(cls, parameters: Mapping[str, ArrayLike]) -> Self:
-        """Derive the schema of a new federation and check it against the limits."""
+        """Derive the schema of a new federation, and check the limits that hold for every encoding."""
         if len(parameters) > MAX_TENSOR_COUNT:
             raise InvalidUploadError(f"model has {len(parameters)} tensors; the limit is {MAX_TENSOR_COUNT}")
         schema = cls(_describe_tensor(name, np.asarray(value)) for name, value in parameters.items())
-        if schema.size_bytes > MAX_PAYLOAD_BYTES:
+        if schema.size_bytes > MAX_DECLARED_BYTES:
             raise UploadTooLargeError(
-                f"model has {schema.size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}"
+                f"model has {schema.size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES} in the federation's "
+                f"encoding, and {MAX_DECLARED_BYTES} before it"
             )
         if not any(region.stop > region.start for region in schema.float_regions):
             raise InvalidUploadError("model has no floating-point parameter")

@@ -35,7 +35,7 @@ from fedkin.protocol.errors import (
     OutcomeUnknownError,
     UnavailableError,
 )
-from fedkin.protocol.int8 import BLOCKS_PREFIX
+from fedkin.protocol.int8 import BLOCKS_PREFIX, create_schema
 from fedkin.protocol.messages import (
     ClientStatus,
     ClusterStatus,
@@ -98,9 +98,10 @@ class AdminApi:
         self, name: str, parameters: Mapping[str, ArrayLike], settings: FederationSettings | None = None
     ) -> FederationInfo:
         """Create a federation whose schema and initial parameters are those of `parameters`."""
-        schema = Schema.from_parameters(parameters)
-        query = urlencode({"settings": msgspec.json.encode(settings or FederationSettings())})
-        request = Request("PUT", f"{get_path(name)}?{query}", [schema.header, schema.pack(parameters)])
+        schema, settings = Schema.from_parameters(parameters), settings or FederationSettings()
+        create_schema(settings.encoding, schema, payload := schema.pack(parameters))  # Checks the size.
+        query = urlencode({"settings": msgspec.json.encode(settings)})
+        request = Request("PUT", f"{get_path(name)}?{query}", [schema.header, payload])
         return self._fetch_message(request, FederationInfo)
 
     def get_federation(self, name: str) -> FederationInfo:

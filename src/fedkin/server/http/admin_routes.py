@@ -23,7 +23,7 @@ from fedkin.protocol.archive import PendingChanges
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
-from fedkin.protocol.schema import MAX_INITIAL_HEADER_BYTES, MAX_PAYLOAD_BYTES
+from fedkin.protocol.schema import get_max_initial_body_bytes
 from fedkin.protocol.usage import FederationUsage
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
@@ -34,7 +34,6 @@ from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.upgrade.finalization import finalize_upgrade
 
 FEDERATION_PATH = "/v1/federations/{federation}"
-MAX_FEDERATION_BODY_BYTES = MAX_PAYLOAD_BYTES + MAX_INITIAL_HEADER_BYTES
 MAX_SETTINGS_BYTES = 16 * 2**10
 MAX_CREDENTIALS_BYTES = 384 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
@@ -70,7 +69,7 @@ class AdminRoutes:
         """Create a federation from its initial parameters. Repeating the same request changes nothing."""
         name = request.get_name("federation")
         settings = decode_json("settings", request.parameters.get("settings", "{}"), FederationSettings)
-        body = await request.receive_body(None, MAX_FEDERATION_BODY_BYTES)
+        body = await request.receive_body(None, get_max_initial_body_bytes(settings.encoding))
         federation = await self._node.admin.create_federation(name, body, settings)
         _logger.info("federation_created", federation=name)
         return await self._finish_change(name, federation, invalidates_tokens=False)
