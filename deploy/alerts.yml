@@ -178,6 +178,13 @@ groups:
         annotations:
           summary: "{{ $labels.federation }} has no backup from the last day."
 
+      - alert: FedkinMetricsTokenInvalid
+        expr: min by (job, cluster) (fedkin_federation_metrics_hidden) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The scrapes have no valid viewer token, so the alerts about single federations cannot fire.
+
       - alert: FedkinSlowNode
         expr: avg_over_time(fedkin_node_slow[10m]) > 0.5
         labels: {severity: ticket}

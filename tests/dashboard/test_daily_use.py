@@ -190,7 +190,7 @@ def test_tabs_share_the_sign_in_and_the_token_stays_private(page, cluster):
     response = page.goto(f"{cluster.endpoints[0]}/#/chain/{MARKUP}")
     assert "default-src 'none'" in response.headers["content-security-policy"]
     submit_text(page, "#token", cluster.create_credentials("chain", ["store-01"])[0].token)
-    expect(page.locator("#sign-in-error")).to_contain_text("not the admin token")
+    expect(page.locator("#sign-in-error")).to_contain_text("wrong, expired or revoked")
     expect(page.locator("#page")).to_be_empty()
     submit_text(page, "#token", cluster.admin_token)
     expect(get_card(page, "Inputs")).to_contain_text("is invalid")

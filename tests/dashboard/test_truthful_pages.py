@@ -92,7 +92,7 @@ def test_tab_in_which_a_wrong_token_is_entered_shows_the_message(page, cluster):
     for token in ["   ", *(f"wrong-{index}" for index in range(5))]:
         page.goto(cluster.endpoints[0])
         submit_text(page, "#token", token)
-        expect(page.locator("#sign-in-error")).to_contain_text("not the admin token")
+        expect(page.locator("#sign-in-error")).to_contain_text("wrong, expired or revoked")
         expect(other_page.locator("#sign-in-error")).to_be_empty()
 
 

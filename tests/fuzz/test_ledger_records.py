@@ -14,6 +14,7 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state import Client, Lifecycle, Model, Upload
+from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
@@ -153,6 +154,10 @@ def generate_records(driver):
     yield records.CopiedDiskRecord(0, 0, 2000, 2000)
     yield change_phase("f", "active")
     yield records.ArchiveRecord(0, ARCHIVE_ID, "cluster", WRITER_ID)
+    for name, federation in [("a", None), ("b", "f")]:
+        yield records.TokenRecord(Token(name, name, "viewer", federation, "", "admin", 1, 2))
+    yield records.TokenRevocationRecord("a")
+    yield records.TokenCheckRecord(ARCHIVE_ID, driver.cluster.restore_count, ["a"], ["b"])
     yield records.ColdStartRecord(1, "")
     yield records.ColdStartRecord(2, "nonce")
     for name in "fg":

@@ -127,7 +127,9 @@ class RawClient:
 
 def read_metrics(cluster, node_index=0):
     """Return the samples, keyed by name or by (name, *label values in the order of the label names)."""
-    text = RawClient(cluster, node_index=node_index).send("GET", "/metrics").body.decode()
+    text = (
+        RawClient(cluster, cluster.admin_token, node_index=node_index).send("GET", "/metrics").body.decode()
+    )
     return {
         (sample.name, *(value for _, value in sorted(sample.labels.items())))
         if sample.labels

@@ -51,6 +51,7 @@ FAILURES = [
     ),
     ("FedkinImportStuck", {'fedkin_import_progress{federation="a",': ("0+1", "1+0")}),
     ("FedkinBackupOld", {'fedkin_backup_timestamp_seconds{federation="a",': ("0+60", "-90000+0")}),
+    ("FedkinMetricsTokenInvalid", {"fedkin_federation_metrics_hidden{": ("0+0", "1+0")}),
     ("FedkinBackupBehind", {'fedkin_backup_lag_seconds{federation="a",': ("20+0", "61+0")}),
 ]
 requires_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus's promtool")

@@ -37,7 +37,9 @@ def test_every_route_accepts_only_the_tokens_that_it_documents(cluster, client):
     for method, template, operation in list_operations(cluster):
         if not operation["security"]:
             continue
-        path = template.format(federation="chain", client_id=client.client_id, sequence=1, version=1)
+        path = template.format(
+            federation="chain", client_id=client.client_id, sequence=1, version=1, token_id="0"
+        )
         own_tokens = {"clientToken": client.token, "adminToken": cluster.admin_token}
         allowed = [own_tokens.pop(*scheme) for scheme in operation["security"]]
         for token in [*foreign_tokens, *own_tokens.values()]:

@@ -110,7 +110,7 @@ def test_request_without_a_precondition_is_dropped_once_its_sender_has_left(tls)
         cluster.resume_node(0)
 
         def count_answers():
-            text = RawClient(cluster).send("GET", "/metrics").body.decode()
+            text = RawClient(cluster, cluster.admin_token).send("GET", "/metrics").body.decode()
             operations = (
                 "set_credentials",
                 "update_settings",

@@ -16,6 +16,7 @@ _COMMANDS = {
     "compile": ("server", "Compile a node's kernels before its first start."),
     "federation": ("server", "Create, list, configure and delete federations."),
     "client": ("server", "Enroll clients, and rotate or revoke their credentials."),
+    "token": ("server", "Create, list and revoke named tokens with roles."),
     "store": ("forecast", "Read a store's sales, train, sync and forecast."),
     "simulate": ("all", "Run many synthetic stores against a cluster."),
     "evaluate": ("all", "Compare weighting rules offline, on synthetic fleets or a sales file."),

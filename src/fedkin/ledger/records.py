@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL
+from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress, RandomId
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
@@ -365,6 +366,23 @@ class ManifestRecord(_Record, frozen=True):
     progress: BackupProgress
 
 
+class TokenRecord(_Record, frozen=True):
+    token: Token
+
+
+class TokenRevocationRecord(_Record, frozen=True):
+    token_hash: str
+
+
+class TokenCheckRecord(_Record, frozen=True):
+    """The archive has the revocations of `revoked_hashes`, and lacks those of `unrevoked_hashes`."""
+
+    archive_id: RandomId
+    restore_count: int
+    revoked_hashes: list[str]
+    unrevoked_hashes: list[str]
+
+
 class IncarnationRecord(_Record, frozen=True):
     """A node has started on an empty or old disk. What its earlier disk held no longer counts."""
 
@@ -420,6 +438,9 @@ Record: TypeAlias = (
     | ChainConfirmationRecord
     | ChainConflictRecord
     | ManifestRecord
+    | TokenRecord
+    | TokenRevocationRecord
+    | TokenCheckRecord
     | BackfillStartRecord
     | BackfillUploadsRecord
     | BackfillModelsRecord

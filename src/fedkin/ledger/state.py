@@ -10,6 +10,7 @@ from fedkin.ledger.levels import MAX_LEVEL
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index
 from fedkin.ledger.records import Blend, HistoryKey, get_start_position
+from fedkin.ledger.tokens import Token
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
 from fedkin.protocol.schema import TensorSpec, compute_digest
@@ -415,6 +416,8 @@ class ClusterState(msgspec.Struct):
     newest_uploads: dict[str, tuple[int, int]] = {}
     """By federation, the id and the position of its last upload. They reveal missing rows."""
     archive: ClusterArchive = msgspec.field(default_factory=ClusterArchive)
+    tokens: dict[str, Token] = {}
+    """By hash, in the order of their creation."""
     configuration: Configuration = Configuration(())
     """The default is that of a cluster of `len(nodes)` nodes without zones."""
     resize: Resize | None = None

@@ -35,6 +35,9 @@ from fedkin.ledger.records import (
     Record,
     RollbackRecord,
     SettingsRecord,
+    TokenCheckRecord,
+    TokenRecord,
+    TokenRevocationRecord,
     UploadRecord,
 )
 from fedkin.ledger.rules import (
@@ -48,6 +51,7 @@ from fedkin.ledger.rules import (
     levels,
     lifecycle,
     nodes,
+    tokens,
     uploads,
 )
 from fedkin.ledger.rules.access import can_end_access
@@ -143,6 +147,12 @@ class StateMachine:
                 return Outcome(archive.apply_claim(state, changes, record))
             case ChainConfirmationRecord():
                 return Outcome(archive.apply_confirmation(state, changes, record))
+            case TokenRecord():
+                return Outcome(tokens.apply_creation(state.cluster, record))
+            case TokenRevocationRecord():
+                return Outcome(tokens.apply_revocation(state.cluster, record))
+            case TokenCheckRecord():
+                return Outcome(tokens.apply_check(state.cluster, record))
             case ManifestRecord():
                 return Outcome(archive.apply_manifest(state, changes, record))
             case ChainConflictRecord():

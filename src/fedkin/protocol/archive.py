@@ -4,6 +4,7 @@
     federations/NAME/ORIGIN_ID/control/INDEX    `ControlRecord`, create-only
     writers/WRITER_ID/starts/COUNT              `WriterStart`, create-only
     writers/WRITER_ID/progress                  `WriterProgress`, overwritten
+    revoked-tokens/TOKEN_HASH                   `ArchiveObject`, create-only. Only its name is read
     backups/                                    See `fedkin.server.backup.formats`
 
 A writer is one history of a cluster's log: a cluster that is copied or rolled back becomes another writer.
@@ -21,6 +22,7 @@ from fedkin.protocol.schema import compute_digest
 from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus, UnixTime
 
 IDENTITY_KEY = "identity"
+REVOKED_TOKENS_PREFIX = "revoked-tokens"
 MAX_BACKUP_LAG_S = 60.0
 
 RandomId: TypeAlias = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]

@@ -62,6 +62,13 @@ class AuthenticationError(FedkinError):
     http_status = 401
 
 
+class PermissionDeniedError(FedkinError):
+    """The token is valid, but its role or its federation does not permit the request."""
+
+    code = "permission_denied"
+    http_status = 403
+
+
 class NotFoundError(FedkinError):
     """The federation, client, upload or version does not exist."""
 

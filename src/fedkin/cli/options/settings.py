@@ -29,6 +29,13 @@ def _parse_duration(context: click.Context, option: click.Parameter, text: str |
     return float(match[1]) * _UNITS_S[match[2]]
 
 
+def parse_lifetime(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+    """Return 0 for `never`."""
+    if (lifetime_s := None if text == "never" else _parse_duration(context, option, text)) == 0:
+        raise click.BadParameter(f"{text!r} is not above 0")
+    return 0.0 if text == "never" else lifetime_s
+
+
 def _parse_size(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
     if text is None:
         return None

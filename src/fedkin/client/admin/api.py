@@ -46,6 +46,7 @@ from fedkin.protocol.messages import (
 )
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import Parameters, Schema, load_parameters
+from fedkin.protocol.tokens import NAMED_TOKEN_PREFIX
 from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, PhaseChange, PhaseStatus, get_cluster_id
 from fedkin.protocol.usage import FederationUsage
 
@@ -81,6 +82,8 @@ class AdminApi:
         node_endpoints: Sequence[str] = (),
     ) -> None:
         self._unverified_node_endpoints = set(node_endpoints)
+        self.node_endpoints = list(node_endpoints)
+        self._token = admin_token
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
         self._on_outage = on_outage
@@ -386,6 +389,8 @@ class AdminApi:
                 self._verify_node_endpoints()
             return run_blocking(self._transport.send(request, parse))
         except AuthenticationError as error:
+            if self._token.startswith(NAMED_TOKEN_PREFIX):
+                raise
             raise AuthenticationError(
                 f"{error}: {', '.join(self.endpoints)} may lead to another cluster than the admin file's, as "
                 "a load balancer or DNS name does until it is switched to the new nodes"

@@ -8,11 +8,12 @@ from typing import Any, Self
 import msgspec
 
 from fedkin.client.admin.admin_file import load_admin_file
-from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, AdminApi, add_query, create_json_request, get_path
+from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, add_query, create_json_request, get_path
 from fedkin.client.admin.legacy_logs import ChangeLog
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.admin.resumption import Resumption
+from fedkin.client.admin.tokens import TokenApi
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.transport import Request
 from fedkin.protocol.admin import (
@@ -30,7 +31,7 @@ from fedkin.protocol.messages import (
 from fedkin.protocol.names import generate_token, hash_token
 
 
-class AdminClient(AdminApi):
+class AdminClient(TokenApi):
     """Each change names the state that was read before its first attempt, so a late attempt changes nothing.
 
     A call that invalidates tokens returns once that is complete, or raises `ChangePendingError`. If the
@@ -181,7 +182,8 @@ class AdminClient(AdminApi):
             if (
                 client := self.find_client(federation, entry.client_id)
             ) and entry.sequence <= client.erased_sequence:
-                self.rebuild_models(federation, [client_id])
+                # Unlike a read of the model, this one rebuilds it for a viewer too.
+                self._fetch_response(Request("GET", f"{get_path(federation, client_id)}/history?limit=1"))
                 return
 
     def find_missing_changes(self, name: str) -> MissingChanges:

@@ -7,6 +7,7 @@ from fedkin.ledger.records import (
     ErasureRecord,
     PhaseRecord,
     Record,
+    TokenRevocationRecord,
 )
 from fedkin.ledger.state import LedgerState
 
@@ -14,7 +15,7 @@ from fedkin.ledger.state import LedgerState
 def can_end_access(state: LedgerState, record: Record) -> bool:
     """Call it before `record` is applied. The repetition of a revocation or an erasure ends nothing."""
     if not isinstance(record, CredentialRecord | ErasureRecord):
-        return isinstance(record, DeletionRecord | PhaseRecord | ErasedInputsRecord)
+        return isinstance(record, DeletionRecord | PhaseRecord | ErasedInputsRecord | TokenRevocationRecord)
     if not (federation := state.federations.get(record.federation)):
         return False
     if isinstance(record, ErasureRecord):

@@ -24,6 +24,7 @@ from fedkin.server.archive.objects import (
     ArchiveContentError,
     ArchiveObjects,
 )
+from fedkin.server.archive.revocations import TokenRevocations
 from fedkin.server.archive.writer import UnconfirmedMoveError, Writer
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import list_unarchived_names
@@ -50,6 +51,7 @@ class Archiver:
         self.objects = ArchiveObjects(open_store(url))
         self.writer = Writer(context, self.objects, replica_check)
         self._chains = Chains(context, self.objects)
+        self._revocations = TokenRevocations(context, self.objects)
         self.archive_id = ""
         """Of the archive that this node saw last."""
         self.error = ""
@@ -133,6 +135,7 @@ class Archiver:
     async def verify_start(self, previous_start: tuple[str, int]) -> None:
         """Suspend what was rolled back or taken over while all nodes were stopped."""
         await self.probe_archive()
+        await self._revocations.compare_revocations(self.archive_id)
         try:
             await self.writer.record_start(previous_start)
         except UnconfirmedMoveError:
@@ -157,6 +160,7 @@ class Archiver:
     async def _run_cycle(self) -> None:
         context, archive = self._context, self._context.state.cluster.archive
         await self.probe_archive(0.0 if archive.writer_id else context.config.archive_interval_s)
+        await self._revocations.compare_revocations(self.archive_id)
         if archive.unchecked_start:
             await self.writer.record_start((archive.writer_id, archive.start_count))
         await self.writer.detect_rollback()

@@ -1,6 +1,7 @@
 """What the node, its status and an administrator's requests need of the archive, or of its absence."""
 
 import asyncio
+import re
 import secrets
 import time
 from contextlib import suppress
@@ -35,6 +36,7 @@ from fedkin.server.timeouts import COMPLETION_TIMEOUT_S, FAILURE_TIMEOUT_S
 
 _MISSING_SETTING_ERROR = f"node.toml lacks the setting archive, but the cluster has used one. {RESET_ADVICE}"
 _LOG_INTERVAL_S = 10.0
+_FEDERATION_KEY_PATTERN = re.compile(r"federations(?:/|%2F)([\w.-]+)")
 
 _logger = structlog.get_logger()
 
@@ -108,7 +110,7 @@ class ArchiveService:
             if self._lacks_first_record(name):
                 raise UnavailableError(
                     f"federation {name!r} was not deleted, because this cluster has not archived it yet: "
-                    f"{self.describe_errors() or 'the archive is slow'}"
+                    f"{self.describe_errors(name) or 'the archive is slow'}"
                 )
 
     async def reset_archive(self) -> None:
@@ -178,8 +180,13 @@ class ArchiveService:
                     errors[index] = f"it sees another archive than node {own_index}: all nodes must share one"
         return errors
 
-    def describe_errors(self) -> str:
-        return next((f"node {index}: {error}" for index, error in self.get_errors().items()), "")
+    def describe_errors(self, name: str) -> str:
+        """Return the first error, in a form that names no other federation than `name`."""
+        for index, error in self.get_errors().items():
+            if set(_FEDERATION_KEY_PATTERN.findall(error)) - {name}:
+                return f"node {index} cannot use the archive: see 'fedkin cluster status'"
+            return f"node {index}: {error}"
+        return ""
 
     def _lacks_first_record(self, name: str) -> bool:
         if not (federation := self._context.state.federations.get(name)):

@@ -6,6 +6,8 @@ from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.protocol.messages import ClusterStatus, Phase
 from fedkin.protocol.schema import Encoding
 from fedkin.server.node import Node
+from fedkin.server.state.principals import Principal
+from fedkin.server.state.visibility import filter_cluster_status
 
 
 class FederationSummary(Struct, frozen=True):
@@ -30,17 +32,18 @@ class Overview(Struct, frozen=True):
     federations: list[FederationSummary]
 
 
-async def create_overview(node: Node) -> Overview:
+async def create_overview(node: Node, principal: Principal) -> Overview:
     status, state = await node.get_cluster_status(), node.context.state
     storing_count = sum(not each.is_disk_full for each in node.context.peers.get_serving_nodes().values())
     endpoints = {name: location.endpoints for name, location in state.cluster.locations.items()}
     return Overview(
         node.config.node_index,
-        status,
+        filter_cluster_status(status, principal),
         node.is_serving,
         node.is_serving and storing_count >= get_quorum_size(len(status.nodes)),
         [
             FederationSummary(name, each.settings.encoding, each.lifecycle.phase, endpoints.get(name, []))
             for name, each in sorted(state.federations.items())
+            if principal.can_see(name)
         ],
     )

@@ -1,4 +1,4 @@
-"""The routes behind the admin token: federations, credentials and the cluster."""
+"""The administrator's routes: federations, credentials and the cluster."""
 
 import asyncio
 import math
@@ -20,7 +20,7 @@ from fedkin.protocol.admin import (
     StaleReads,
 )
 from fedkin.protocol.archive import PendingChanges
-from fedkin.protocol.errors import InvalidRequestError
+from fedkin.protocol.errors import InvalidRequestError, PermissionDeniedError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import get_max_initial_body_bytes
@@ -30,6 +30,7 @@ from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, cre
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.state.visibility import filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.upgrade.finalization import finalize_upgrade
 
@@ -46,10 +47,11 @@ class AdminRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
 
-    @route("GET", "/v1/federations", "admin", list[FederationInfo])
+    @route("GET", "/v1/federations", "viewer", list[FederationInfo], is_filtered=True)
     async def list_federations(self, request: Request) -> Response:
         """List the federations."""
-        return create_json_response(await self._node.admin.list_federations())
+        federations = await self._node.admin.list_federations()
+        return create_json_response([each for each in federations if request.principal.can_see(each.name)])
 
     @route("POST", "/v1/cluster/finalize", "admin", ClusterStatus)
     async def finalize_upgrade(self, request: Request) -> Response:
@@ -58,11 +60,12 @@ class AdminRoutes:
         await finalize_upgrade(self._node.context, (await self._node.get_cluster_status()).nodes)
         return create_json_response(await self._node.get_cluster_status())
 
-    @route("GET", "/v1/usage", "admin", list[FederationUsage])
+    @route("GET", "/v1/usage", "viewer", list[FederationUsage], is_filtered=True)
     async def list_usage(self, request: Request) -> Response:
         """List each federation's storage, and its recent uploads, refusals and latency."""
         await self._node.admin.wait_until_current()
-        return create_json_response(await self._node.usage.list_cluster_usage())
+        usages = await self._node.usage.list_cluster_usage()
+        return create_json_response([each for each in usages if request.principal.can_see(each.name)])
 
     @route("PUT", FEDERATION_PATH, "admin", FederationInfo, bytes, query=("settings",), can_be_pending=True)
     async def create_federation(self, request: Request) -> Response:
@@ -74,13 +77,13 @@ class AdminRoutes:
         _logger.info("federation_created", federation=name)
         return await self._finish_change(name, federation, invalidates_tokens=False)
 
-    @route("GET", FEDERATION_PATH, "admin", FederationInfo)
+    @route("GET", FEDERATION_PATH, "viewer", FederationInfo)
     async def get_federation(self, request: Request) -> Response:
         """Get a federation's schema, settings and client count."""
         federation = await self._node.admin.get_federation(request.get_name("federation"))
         return create_json_response(federation)
 
-    @route("GET", FEDERATION_PATH + "/parameters", "admin", bytes)
+    @route("GET", FEDERATION_PATH + "/parameters", "owner", bytes)
     async def get_initial_parameters(self, request: Request) -> Response:
         """Get a federation's initial parameters."""
         body = await self._node.admin.get_initial_parameters(request.get_name("federation"))
@@ -89,7 +92,7 @@ class AdminRoutes:
     @route(
         "DELETE",
         FEDERATION_PATH,
-        "admin",
+        "owner",
         None,
         query=("confirm", "history_id", "generation", "is_logged", "credential_time_ms"),
         can_be_pending=True,
@@ -110,7 +113,7 @@ class AdminRoutes:
     @route(
         "PATCH",
         FEDERATION_PATH + "/settings",
-        "admin",
+        "owner",
         FederationInfo,
         FederationSettings,
         query=("history_id", "generation"),
@@ -131,7 +134,11 @@ class AdminRoutes:
             current |= changes
             if current.get("client_sizes") == {}:
                 del current["client_sizes"]
-            return decode_json("body", msgspec.json.encode(current), FederationSettings)
+            changed = decode_json("body", msgspec.json.encode(current), FederationSettings)
+            quotas = {(each.share, each.max_storage_bytes) for each in (settings, changed)}
+            if request.principal.federation and len(quotas) > 1:
+                raise PermissionDeniedError("share and max_storage_bytes need an owner of the whole cluster")
+            return changed
 
         federation = await self._node.admin.update_settings(
             name, apply_changes, _get_change_precondition(request)
@@ -142,7 +149,7 @@ class AdminRoutes:
     @route(
         "POST",
         FEDERATION_PATH + "/credentials",
-        "admin",
+        "operator",
         None,
         CredentialsUpdate,
         query=("history_id", "is_logged", "should_wait"),
@@ -172,7 +179,7 @@ class AdminRoutes:
     @route(
         "GET",
         FEDERATION_PATH + "/clients",
-        "admin",
+        "viewer",
         list[ClientSummary],
         query=("offset", "limit", "min_time_ms", "client_id"),
     )
@@ -199,7 +206,7 @@ class AdminRoutes:
         )
 
     @route(
-        "POST", FEDERATION_PATH + "/logged-changes", "admin", list[str], LoggedChanges, query=("history_id",)
+        "POST", FEDERATION_PATH + "/logged-changes", "owner", list[str], LoggedChanges, query=("history_id",)
     )
     async def repeat_changes(self, request: Request) -> Response:
         """Repeat the credential changes and erasures that a suspended federation lacks.
@@ -217,7 +224,7 @@ class AdminRoutes:
     @route(
         "DELETE",
         CLIENT_PATH + "/credential",
-        "admin",
+        "operator",
         None,
         query=("history_id", "generation", "is_logged", "should_wait"),
         can_be_pending=True,
@@ -233,7 +240,7 @@ class AdminRoutes:
     @route(
         "DELETE",
         CLIENT_PATH + "/data",
-        "admin",
+        "owner",
         list[str],
         query=("confirm", "history_id", "generation", "is_logged", "should_wait"),
         can_be_pending=True,
@@ -253,7 +260,7 @@ class AdminRoutes:
         _logger.info("client_erased", federation=federation, client_id=client_id)
         return await self._finish_change(federation, dependent_ids, should_wait=should_wait)
 
-    @route("GET", FEDERATION_PATH + "/pending-changes", "admin", PendingChanges)
+    @route("GET", FEDERATION_PATH + "/pending-changes", "viewer", PendingChanges)
     async def get_pending_changes(self, request: Request) -> Response:
         """Get whether a federation's changes so far, or its deletion, are archived and known to all nodes."""
         name = request.get_name("federation")
@@ -284,16 +291,18 @@ class AdminRoutes:
         archive_state, stale_reads = await asyncio.gather(
             archive.wait_until_archived(name, COMPLETION_TIMEOUT_S), find_stale_reads()
         )
-        error = archive.describe_errors() if archive_state == "pending" else ""
+        error = archive.describe_errors(name) if archive_state == "pending" else ""
         is_complete = archive_state not in ("pending", "unowned") and not stale_reads.node_indexes
         return PendingChanges(archive_state, error, stale_reads, is_complete)
 
-    @route("GET", "/v1/cluster", "admin", ClusterStatus)
+    @route("GET", "/v1/cluster", "viewer", ClusterStatus, is_filtered=True)
     async def get_cluster_status(self, request: Request) -> Response:
         """Get each node's state and the number of further nodes that can be lost."""
-        return create_json_response(await self._node.get_cluster_status())
+        return create_json_response(
+            filter_cluster_status(await self._node.get_cluster_status(), request.principal)
+        )
 
-    @route("GET", "/v1/cluster/stale-reads", "admin", StaleReads)
+    @route("GET", "/v1/cluster/stale-reads", "viewer", StaleReads, is_filtered=True)
     async def find_stale_reads(self, request: Request) -> Response:
         """Get the time for which a node that is cut off may still accept a token that is invalid by now."""
         await self._node.admin.wait_until_current()
@@ -302,7 +311,7 @@ class AdminRoutes:
     @route(
         "GET",
         "/v1/cluster/uploads",
-        "admin",
+        "viewer",
         list[FragmentReport],
         query=("after_upload_id", "limit", "shard_index", "shard_count"),
     )

@@ -30,20 +30,23 @@ from fedkin.server.http.archive_routes import ArchiveRoutes
 from fedkin.server.http.client_routes import ClientRoutes
 from fedkin.server.http.dashboard_routes import DashboardRoutes
 from fedkin.server.http.exchange import Request, Response, create_json_response
+from fedkin.server.http.guard import authorize_principal
 from fedkin.server.http.handshakes import HandshakeControl
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.retry_schedule import RetrySchedule
-from fedkin.server.http.routing import Access, MethodNotAllowedError, Router
+from fedkin.server.http.routing import MethodNotAllowedError, Route, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
+from fedkin.server.http.token_routes import TokenRoutes
 from fedkin.server.http.tokenless import TokenlessRequests
 from fedkin.server.http.transfer_routes import TransferRoutes
 from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
-from fedkin.server.state.authentication import authenticate, is_admin_token, try_authenticate
+from fedkin.server.state.authentication import authenticate, try_authenticate
+from fedkin.server.state.principals import is_principal_token
 from fedkin.server.state.storage_usage import StorageLimitError
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
@@ -84,6 +87,7 @@ class Application:
                 AdminRoutes(node),
                 TransferRoutes(node),
                 ArchiveRoutes(node),
+                TokenRoutes(node),
                 monitoring_routes,
                 self._dashboard,
             ]
@@ -134,7 +138,7 @@ class Application:
                 async with tokenless.allow_displacement(request):
                     response = await handler(request)
             else:
-                await self._authorize(request, route.access)
+                await self._authorize(request, route)
                 tokenless.remove_request(request)
                 response = await handler(request)
         except FedkinError as error:
@@ -147,10 +151,12 @@ class Application:
         metrics.REQUESTS.labels(operation).inc()
         return response
 
-    async def _authorize(self, request: Request, access: Access) -> None:
-        if access == "admin":
-            if not is_admin_token(self._config, request.token):
-                raise AuthenticationError("token is not the admin token")
+    async def _authorize(self, request: Request, route: Route) -> None:
+        if not route.admits_client or (
+            route.access != "client" and is_principal_token(self._config, request.token)
+        ):
+            async with self._tokenless[request.io_thread].allow_displacement(request):
+                await authorize_principal(self._node, request, route)
         else:
             federation, client_id = request.parameters["federation"], request.parameters["client_id"]
             token, is_serving = request.token, self._node.is_serving
@@ -160,14 +166,13 @@ class Application:
                 self._redirect_if_busy(request)
             if not is_serving and request.has_preference("failover"):
                 raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
-            arguments = self._node.context, federation, client_id, token, access == "client_or_admin"
+            arguments = self._node.context, federation, client_id, token
             if not (caller := try_authenticate(*arguments)):
                 async with self._tokenless[request.io_thread].allow_displacement(request):
                     caller = await authenticate(*arguments)
             request.caller = caller
-            if request.caller.credential_generation is not None:
-                share = self._node.context.state.federations[federation].settings.share
-                request.federation = self.admission.register_request(federation, share)
+            share = self._node.context.state.federations[federation].settings.share
+            request.federation = self.admission.register_request(federation, share)
         request.is_authorized = True
 
     def _is_known_retry(self, request: Request) -> bool:

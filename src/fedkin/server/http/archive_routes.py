@@ -21,13 +21,13 @@ class ArchiveRoutes:
         self._archive = node.archive
         self._take_over = TakeOverService(node)
 
-    @route("GET", FEDERATION_PATH + "/take-over", "admin", TakeOverPlan, query=("is_rehearsal",))
+    @route("GET", FEDERATION_PATH + "/take-over", "operator", TakeOverPlan, query=("is_rehearsal",))
     async def get_take_over_plan(self, request: Request) -> Response:
         """Get the archived changes that a federation lacks, and whether another owner still runs."""
         name, is_rehearsal = request.get_name("federation"), request.get_integer("is_rehearsal", maximum=1)
         return create_json_response(await self._take_over.get_plan(name, is_rehearsal=bool(is_rehearsal)))
 
-    @route("POST", FEDERATION_PATH + "/take-over", "admin", TakeOverResult, TakeOverRequest)
+    @route("POST", FEDERATION_PATH + "/take-over", "owner", TakeOverResult, TakeOverRequest)
     async def resume_federation(self, request: Request) -> Response:
         """Repeat the archived changes, and serve a suspended federation as its owner or as a rehearsal."""
         name = request.get_name("federation")

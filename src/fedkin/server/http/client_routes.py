@@ -112,7 +112,7 @@ class ClientRoutes:
         partial = await self._partial_bodies.describe_body(_get_client_key(caller), sequence)
         return Response(msgspec.json.encode(partial), headers=[(OFFSET_HEADER, str(partial.offset))])
 
-    @route("GET", CLIENT_PATH + "/model", "client_or_admin", bytes, query=("min_version",))
+    @route("GET", CLIENT_PATH + "/model", "client_or_owner", bytes, query=("min_version",))
     async def get_model(self, request: Request) -> Response:
         """Get the current cloud model.
 
@@ -137,7 +137,7 @@ class ClientRoutes:
             response.status = 304
         return select_range(request, response)
 
-    @route("GET", CLIENT_PATH + "/initial-model", "client_or_admin", bytes)
+    @route("GET", CLIENT_PATH + "/initial-model", "client_or_owner", bytes)
     async def get_initial_model(self, request: Request) -> Response:
         """Get version 0, whatever the current version is. The encoding `int8` is relative to it."""
         caller = _admit_read(request, returns_payload=True)
@@ -147,7 +147,7 @@ class ClientRoutes:
         header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
         return select_range(request, _create_tensor_response(header, runtime.initial_payload))
 
-    @route("GET", CLIENT_PATH + "/models/{version}", "client_or_admin", bytes)
+    @route("GET", CLIENT_PATH + "/models/{version}", "client_or_owner", bytes)
     async def get_version(self, request: Request) -> Response:
         """Get one version of the cloud model, as long as all of its inputs are retained."""
         version = request.get_integer("version")
@@ -155,14 +155,14 @@ class ClientRoutes:
         reply = await self._node.service.get_version(caller, version)
         return select_range(request, await self._create_model_response(caller, reply, None))
 
-    @route("GET", CLIENT_PATH + "/models/{version}/lineage", "client_or_admin", ModelInfo)
+    @route("GET", CLIENT_PATH + "/models/{version}/lineage", "client_or_viewer", ModelInfo)
     async def get_lineage(self, request: Request) -> Response:
         """Get the digest and the weighted inputs of one version of the cloud model."""
         version = request.get_integer("version")
         caller = _admit_read(request, returns_payload=False)
         return create_json_response(await self._node.service.get_lineage(caller, version))
 
-    @route("GET", CLIENT_PATH + "/uploads/{sequence}", "client_or_admin", bytes)
+    @route("GET", CLIENT_PATH + "/uploads/{sequence}", "client_or_owner", bytes)
     async def get_upload(self, request: Request) -> Response:
         """Get the parameters of a retained upload."""
         sequence = request.get_integer("sequence", minimum=1)
@@ -170,7 +170,7 @@ class ClientRoutes:
         payload = await self._node.service.get_upload(caller, sequence)
         return select_range(request, _create_tensor_response(caller.schema.header, payload))
 
-    @route("GET", CLIENT_PATH, "client_or_admin", ClientStatus)
+    @route("GET", CLIENT_PATH, "client_or_viewer", ClientStatus)
     async def get_client_status(self, request: Request) -> Response:
         """Get the client's highest sequence and version, linearizably."""
         caller = _admit_read(request, returns_payload=False)

@@ -1,4 +1,4 @@
-"""The dashboard's files, which hold no data and need no token, and its data, which needs the admin token."""
+"""The dashboard's files, which hold no data and need no token, and its data, which needs a viewer's."""
 
 import asyncio
 import contextlib
@@ -24,7 +24,7 @@ from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
-from fedkin.server.state.authentication import authenticate
+from fedkin.server.state.authentication import find_admin_caller
 
 MAX_PAGE_CLIENT_COUNT = 500
 
@@ -53,7 +53,7 @@ class DashboardRoutes:
 
     @route("GET", "/", "public", "text/html")
     async def get_dashboard(self, request: Request) -> Response:
-        """Get the dashboard's page, which asks for the admin token."""
+        """Get the dashboard's page, which asks for a token."""
         return self._create_file_response("index.html")
 
     @route("GET", "/dashboard/{file_name}", "public", "*/*")
@@ -61,17 +61,17 @@ class DashboardRoutes:
         """Get a script, style sheet or icon of the dashboard."""
         return self._create_file_response(request.parameters["file_name"] or "index.html")
 
-    @route("GET", "/v1/cluster/overview", "admin", Overview)
+    @route("GET", "/v1/cluster/overview", "viewer", Overview, is_filtered=True)
     async def get_overview(self, request: Request) -> Response:
         """Get the cluster's status and its federations as this node sees them, also without a quorum."""
-        return create_json_response(await create_overview(self._node))
+        return create_json_response(await create_overview(self._node, request.principal))
 
-    @route("GET", "/v1/cluster/activity", "admin", Activity)
+    @route("GET", "/v1/cluster/activity", "viewer", Activity)
     async def get_activity(self, request: Request) -> Response:
         """Get the sync rate and latency of the last 10 minutes, summed over the nodes."""
         return create_json_response(self._activity.get_cluster_activity())
 
-    @route("GET", FEDERATION_PATH + "/fleet", "admin", Fleet)
+    @route("GET", FEDERATION_PATH + "/fleet", "viewer", Fleet)
     async def get_fleet(self, request: Request) -> Response:
         """Get the clients' states and their positions on the similarity map. The answer is cached."""
         return Response(await self._fleets.get_fleet_json(request.get_name("federation")))
@@ -79,7 +79,7 @@ class DashboardRoutes:
     @route(
         "GET",
         FEDERATION_PATH + "/fleet/clients",
-        "admin",
+        "viewer",
         ClientPage,
         query=(*ClientQuery.__struct_fields__, "offset", "limit"),
     )
@@ -96,12 +96,12 @@ class DashboardRoutes:
         page = await self._fleets.get_client_page(request.get_name("federation"), query, offset, limit)
         return create_json_response(page)
 
-    @route("GET", FEDERATION_PATH + "/signals", "admin", FleetSignals)
+    @route("GET", FEDERATION_PATH + "/signals", "viewer", FleetSignals)
     async def get_fleet_signals(self, request: Request) -> Response:
         """Get fleet-wide quantiles of the signals that expose over-averaged or isolated models."""
         return create_json_response(await self._signals.get_fleet_signals(request.get_name("federation")))
 
-    @route("GET", CLIENT_PATH + "/history", "admin", ClientHistory, query=("max_version", "end_s", "limit"))
+    @route("GET", CLIENT_PATH + "/history", "viewer", ClientHistory, query=("max_version", "end_s", "limit"))
     async def get_client_history(self, request: Request) -> Response:
         """Get a client's last `limit` versions (48) up to `max_version` and before Unix time `end_s`."""
         reader = await self._create_history_reader(request)
@@ -113,7 +113,7 @@ class DashboardRoutes:
             max_version = min(max_version, await reader.find_last_version(request.get_integer("end_s")))
         return create_json_response(await reader.read_page(max_version, limit))
 
-    @route("GET", CLIENT_PATH + "/neighbors", "admin", NeighborSummary, query=("start_s", "end_s"))
+    @route("GET", CLIENT_PATH + "/neighbors", "viewer", NeighborSummary, query=("start_s", "end_s"))
     async def summarize_neighbors(self, request: Request) -> Response:
         """Get the mean weight of each input of a client's versions from Unix time `start_s` to `end_s`."""
         start_s, end_s = request.get_integer("start_s"), request.get_integer("end_s", default=MAX_SEQUENCE)
@@ -132,7 +132,7 @@ class DashboardRoutes:
             raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
         if client.has_erased_input:  # Show the model that the client would get.
             with contextlib.suppress(FedkinError):
-                caller = await authenticate(context, name, client_id, request.token, allow_admin=True)
+                caller = await find_admin_caller(context, name, client_id)
                 await self._node.service.get_model(caller, None)
         return HistoryReader(context.replica, name, client, federation.lifecycle.round_offset)
 

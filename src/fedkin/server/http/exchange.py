@@ -28,6 +28,7 @@ from fedkin.server.http.admission import Admission, Reservation
 from fedkin.server.http.io_kernel import BUFFER_BYTES, MIN_UPLOAD_BYTES_PER_S
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.state.authentication import Caller
+from fedkin.server.state.principals import Principal
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 MAX_HEAD_LINES = 200
@@ -67,6 +68,8 @@ def decode_json(name: str, data: bytes | str, message_type: type[_Message]) -> _
 class Request:
     caller: Caller
     """Set before the handler of a route with client access runs."""
+    principal: Principal
+    """Set before the handler runs, if the token is the admin token or a named one."""
 
     def __init__(self, connection: Connection, admission: Admission, client_timeout_s: float) -> None:
         self.method = self.path = self.query_string = ""

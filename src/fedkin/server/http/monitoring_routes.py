@@ -4,15 +4,18 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
-import prometheus_client
-
+from fedkin.protocol.errors import AuthenticationError, UnavailableError
 from fedkin.server.http.admission import Admission
 from fedkin.server.http.exchange import JSON_TYPE, Request, Response, create_json_response
 from fedkin.server.http.openapi import create_openapi_document
 from fedkin.server.http.routing import Router, route
 from fedkin.server.monitoring import metrics
+from fedkin.server.monitoring.exposition import Exposition
 from fedkin.server.node import Node
+from fedkin.server.state.principals import Principal, authenticate_principal
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 from fedkin.server.transfer.metrics import update_transfer_metrics
 
 TEXT_TYPE = "text/plain"
@@ -23,7 +26,8 @@ class MonitoringRoutes:
         self._node = node
         self._admission = admission
         self._get_router = get_router
-        self._openapi_body = self._metrics_body = b""
+        self._openapi_body = b""
+        self._exposition = Exposition()
         self._metrics_lock = asyncio.Lock()
         self._metrics_started_at = -math.inf
 
@@ -55,13 +59,16 @@ class MonitoringRoutes:
 
     @route("GET", "/metrics", "public", TEXT_TYPE)
     async def get_metrics(self, request: Request) -> Response:
-        """Get the node's metrics in the Prometheus text format. They name no client."""
-        requested_at = time.monotonic()
+        """Get the node's metrics in the Prometheus text format. They name no client.
+
+        The series with the label `federation` need a token that can see that federation.
+        """
+        principal, requested_at = await self._find_scraper(request), time.monotonic()
         async with self._metrics_lock:  # The scrapes that wait for it share one collection.
             if self._metrics_started_at < requested_at:
                 started_at = time.monotonic()
-                self._metrics_body, self._metrics_started_at = await self._collect_metrics(), started_at
-        return Response(self._metrics_body, "text/plain; version=0.0.4; charset=utf-8")
+                self._exposition, self._metrics_started_at = await self._collect_metrics(), started_at
+        return Response(self._exposition.get_body(principal), "text/plain; version=0.0.4; charset=utf-8")
 
     @route("GET", "/openapi.json", "public", JSON_TYPE)
     async def get_openapi_document(self, request: Request) -> Response:
@@ -70,9 +77,16 @@ class MonitoringRoutes:
             self._openapi_body = create_json_response(create_openapi_document(self._get_router())).body
         return Response(self._openapi_body)
 
-    async def _collect_metrics(self) -> bytes:
+    async def _find_scraper(self, request: Request) -> Principal | None:
+        """An invalid token or the loss of the quorum must not fail a scrape."""
+        with suppress(AuthenticationError, UnavailableError, TimeoutError):
+            async with asyncio.timeout(FAILURE_TIMEOUT_S):
+                return await authenticate_principal(self._node.context, request.token, allows_stale=True)
+        return None
+
+    async def _collect_metrics(self) -> Exposition:
         metrics.ADMITTED_BYTES.set(self._admission.admitted_bytes)
         metrics.ADMITTED_REQUESTS.set(self._admission.request_count)
         await metrics.update_node_metrics(self._node)
         update_transfer_metrics(self._node.context.state, self._node.archive.get_status())
-        return prometheus_client.generate_latest()
+        return Exposition()

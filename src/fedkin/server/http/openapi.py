@@ -13,7 +13,7 @@ from fedkin.protocol.messages import ErrorBody, ModelEnvelope
 from fedkin.protocol.names import MAX_SEQUENCE
 from fedkin.server.dashboard.client_table import ClientFilter, ClientOrder
 from fedkin.server.http.exchange import JSON_TYPE, SAFETENSORS_TYPE
-from fedkin.server.http.routing import PATH_PARAMETER_PATTERN, Access, Handler, Route, Router
+from fedkin.server.http.routing import PATH_PARAMETER_PATTERN, Handler, Route, Router
 
 _NAME = {"type": "string", "pattern": "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
 _COUNTER = {"type": "integer", "minimum": 0, "maximum": MAX_SEQUENCE}
@@ -40,6 +40,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "is_logged": ("Ignored.", _COUNTER | {"maximum": 1}),
     "should_wait": ("0 if the sender polls `/pending-changes` afterwards.", _COUNTER | {"maximum": 1}),
     "is_rehearsal": ("1 to skip the wait that shows whether the owner runs.", _COUNTER | {"maximum": 1}),
+    "token_id": ("The token_id from the list of tokens.", {"type": "string"}),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
     "max_version": ("Highest version to return.", _COUNTER),
@@ -56,12 +57,6 @@ _MODEL_HEADERS = {
     "Fedkin-Stale": "`true` if the node had no quorum and a newer version may exist.",
     "Fedkin-Round-Id": "Round id of the upload, if the request was one.",
     "Fedkin-Endpoints": "Comma-separated endpoints of the healthy nodes.",
-}
-_SECURITY: dict[Access, list[str]] = {
-    "public": [],
-    "client": ["clientToken"],
-    "client_or_admin": ["clientToken", "adminToken"],
-    "admin": ["adminToken"],
 }
 
 
@@ -107,10 +102,19 @@ def create_openapi_document(router: Router) -> dict[str, Any]:
             "schemas": schemas.components,
             "responses": {"Error": error_response},
             "securitySchemes": {
-                name: {"type": "http", "scheme": "bearer"} for name in _SECURITY["client_or_admin"]
+                name: {"type": "http", "scheme": "bearer"} for name in ("clientToken", "adminToken")
             },
         },
     }
+
+
+def _describe_security(route: Route) -> list[dict[str, list[str]]]:
+    """`adminToken` is the admin token or a named one. It lists the least role, and `cluster` if a token of
+    one federation is refused."""
+    schemes: list[dict[str, list[str]]] = [{"clientToken": []}] if route.admits_client else []
+    if route.access not in ("public", "client"):
+        schemes.append({"adminToken": [route.role, *([] if route.admits_federation_token else ["cluster"])]})
+    return schemes
 
 
 def _describe_operation(route: Route, handler: Handler, schemas: _Schemas) -> dict[str, Any]:
@@ -129,7 +133,7 @@ def _describe_operation(route: Route, handler: Handler, schemas: _Schemas) -> di
         "operationId": handler.__name__,
         "summary": summary,
         "description": description,
-        "security": [{name: []} for name in _SECURITY[route.access]],
+        "security": _describe_security(route),
         "parameters": [
             {
                 "name": name,

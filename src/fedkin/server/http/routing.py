@@ -7,9 +7,11 @@ from typing import Any, Literal, TypeVar
 from urllib.parse import parse_qsl, unquote
 
 from fedkin.protocol.errors import InvalidRequestError, NotFoundError
+from fedkin.protocol.tokens import ROLES, Role
 from fedkin.server.http.exchange import Request, Response
 
-Access = Literal["public", "client", "client_or_admin", "admin"]
+Access = Literal["public", "client", "client_or_viewer", "client_or_owner", "client_or_admin", Role, "admin"]
+"""The least role that a route needs. `admin` is an owner of the whole cluster, as the admin token is."""
 Handler = Callable[[Request], Awaitable[Response]]
 PATH_PARAMETER_PATTERN = re.compile(r"\{(\w+)\}")
 
@@ -38,6 +40,21 @@ class Route:
     query: tuple[str, ...] = ()
     can_be_pending: bool = False
     """Whether it answers with status 202 while its change is in effect, but not complete."""
+    is_filtered: bool = False
+    """Whether it admits a federation's token without `{federation}` in its path. The handler must then
+    show and change nothing of the others."""
+
+    @property
+    def role(self) -> Role:
+        return next((role for role in ROLES if self.access.endswith(role)), "owner")
+
+    @property
+    def admits_client(self) -> bool:
+        return self.access.startswith("client")
+
+    @property
+    def admits_federation_token(self) -> bool:
+        return not self.access.endswith("admin") and (self.is_filtered or "{federation}" in self.path)
 
 
 def route(*arguments: Any, **options: Any) -> Callable[[_Method], _Method]:

@@ -52,12 +52,12 @@ class TransferRoutes:
         self._importer = Importer(node)
         self._backfill = BackfillImporter(node)
 
-    @route("GET", FEDERATION_PATH + "/phase", "admin", PhaseStatus)
+    @route("GET", FEDERATION_PATH + "/phase", "viewer", PhaseStatus)
     async def get_phase(self, request: Request) -> Response:
         """Get a federation's phase, and the generation that a change must name."""
         return create_json_response(await self._lifecycle.get_phase(request.get_name("federation")))
 
-    @route("PUT", FEDERATION_PATH + "/phase", "admin", PhaseStatus, PhaseChange)
+    @route("PUT", FEDERATION_PATH + "/phase", "owner", PhaseStatus, PhaseChange)
     async def change_phase(self, request: Request) -> Response:
         """Pause, suspend, resume or hand over a federation, or end its import."""
         name = request.get_name("federation")
@@ -68,7 +68,7 @@ class TransferRoutes:
         _logger.info("phase_changed", federation=name, phase=status.phase)
         return create_json_response(status)
 
-    @route("POST", FEDERATION_PATH + "/backups", "admin", None, BackupNotice)
+    @route("POST", FEDERATION_PATH + "/backups", "owner", None, BackupNotice)
     async def record_backup(self, request: Request) -> Response:
         """Record the time of a complete backup, for the metrics."""
         name = request.get_name("federation")
@@ -76,25 +76,25 @@ class TransferRoutes:
         await self._lifecycle.record_backup(name, notice.time_s)
         return Response(b"", status=204)
 
-    @route("GET", FEDERATION_PATH + "/restore-report", "admin", RestoreReport)
+    @route("GET", FEDERATION_PATH + "/restore-report", "viewer", RestoreReport)
     async def get_restore_report(self, request: Request) -> Response:
         """Get the time of the backup that was restored last, and what it lacks of each client, or null."""
         return create_json_response(await self._lifecycle.get_restore_report(request.get_name("federation")))
 
-    @route("GET", FEDERATION_PATH + "/export", "admin", MSGPACK_TYPE)
+    @route("GET", FEDERATION_PATH + "/export", "owner", MSGPACK_TYPE)
     async def get_export_definition(self, request: Request) -> Response:
         """Get the tensors, initial parameters and settings with which an import starts."""
         definition = await self._exporter.get_definition(request.get_name("federation"))
         return request.admit_response(_create_response(definition))
 
-    @route("POST", FEDERATION_PATH + "/export/pages", "admin", MSGPACK_TYPE, MSGPACK_TYPE)
+    @route("POST", FEDERATION_PATH + "/export/pages", "owner", MSGPACK_TYPE, MSGPACK_TYPE)
     async def read_export_page(self, request: Request) -> Response:
         """Get the receipts, lineages and clients that changed after a cursor."""
         name = request.get_name("federation")
         cursor = await _receive_message(request, MAX_MESSAGE_BYTES, ExportCursor)
         return request.admit_response(_create_response(await self._exporter.read_page(name, cursor)))
 
-    @route("POST", FEDERATION_PATH + "/export/payloads", "admin", MSGPACK_TYPE, MSGPACK_TYPE)
+    @route("POST", FEDERATION_PATH + "/export/payloads", "owner", MSGPACK_TYPE, MSGPACK_TYPE)
     async def read_export_payloads(self, request: Request) -> Response:
         """Get the bytes of uploads of a page."""
         name = request.get_name("federation")
@@ -139,7 +139,7 @@ class TransferRoutes:
         )
         return Response(b"", status=204)
 
-    @route("POST", FEDERATION_PATH + "/export/backfill", "admin", MSGPACK_TYPE, MSGPACK_TYPE)
+    @route("POST", FEDERATION_PATH + "/export/backfill", "owner", MSGPACK_TYPE, MSGPACK_TYPE)
     async def read_backfill_page(self, request: Request) -> Response:
         """Get the next receipts or lineages up to an export's base."""
         name = request.get_name("federation")

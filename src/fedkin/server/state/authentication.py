@@ -1,10 +1,9 @@
-"""Checks tokens against the credentials in the ledger."""
+"""Checks clients' tokens against the credentials in the ledger."""
 
 import hmac
 import time
 from dataclasses import dataclass, replace
 
-from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import AuthenticationError, NotFoundError, UnavailableError, UploadRefusedError
 from fedkin.protocol.names import hash_token, validate_name
@@ -31,36 +30,41 @@ class Caller:
     """None for the administrator."""
 
 
-def is_admin_token(config: NodeConfig, token: str) -> bool:
-    return hmac.compare_digest(hash_token(token), config.admin_token_hash)
-
-
-def try_authenticate(
-    context: NodeContext, federation: str, client_id: str, token: str, allow_admin: bool
-) -> Caller | None:
+def try_authenticate(context: NodeContext, federation: str, client_id: str, token: str) -> Caller | None:
     """Return None if this node's state rejects the credential, which may be newer than that state."""
     validate_name("federation", federation)
     validate_name("client_id", client_id)
     context.check_serving()
-    is_admin = allow_admin and is_admin_token(context.config, token)
     try:
-        caller = _find_caller(context, federation, client_id, token, is_admin)
-    except (AuthenticationError, NotFoundError, UploadRefusedError):
+        caller = _find_caller(context, federation, client_id, token)
+    except (AuthenticationError, UploadRefusedError):
         return None
-    _check_phase(context, caller)
+    check_active(context.state.federations[federation])
     return caller
 
 
-async def authenticate(
-    context: NodeContext, federation: str, client_id: str, token: str, allow_admin: bool
-) -> Caller:
-    if caller := try_authenticate(context, federation, client_id, token, allow_admin):
+async def authenticate(context: NodeContext, federation: str, client_id: str, token: str) -> Caller:
+    if caller := try_authenticate(context, federation, client_id, token):
         return caller
     started_at = time.monotonic()
     await context.ledger.wait_until_current()
-    is_admin = allow_admin and is_admin_token(context.config, token)
-    _check_phase(context, caller := _find_caller(context, federation, client_id, token, is_admin))
+    caller = _find_caller(context, federation, client_id, token)
+    check_active(context.state.federations[federation])
     return replace(caller, waited_s=time.monotonic() - started_at)
+
+
+async def find_admin_caller(context: NodeContext, name: str, client_id: str) -> Caller:
+    """Return the caller of a request whose role permits it to read the client's resources."""
+    context.check_serving()
+    started_at, federation = time.monotonic(), context.state.federations.get(name)
+    if not federation or client_id not in federation.clients:
+        await context.ledger.wait_until_current()
+    runtime = context.registry.get_runtime(name)
+    if client_id not in runtime.federation.clients:
+        raise NotFoundError(f"client {client_id!r} is not enrolled in federation {name!r}")
+    if runtime.federation.lifecycle.phase == "importing":
+        check_active(runtime.federation)
+    return replace(_create_caller(runtime, client_id, None, None), waited_s=time.monotonic() - started_at)
 
 
 def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime, Client]:
@@ -82,18 +86,7 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
     return runtime, client
 
 
-def _check_phase(context: NodeContext, caller: Caller) -> None:
-    federation = context.state.federations[caller.federation]
-    if caller.credential_generation is not None or federation.lifecycle.phase == "importing":
-        check_active(federation)
-
-
-def _find_caller(context: NodeContext, federation: str, client_id: str, token: str, is_admin: bool) -> Caller:
-    if is_admin:
-        admin_runtime = context.registry.get_runtime(federation)
-        if client_id not in admin_runtime.federation.clients:
-            raise NotFoundError(f"client {client_id!r} is not enrolled in federation {federation!r}")
-        return _create_caller(admin_runtime, client_id, None, None)
+def _find_caller(context: NodeContext, federation: str, client_id: str, token: str) -> Caller:
     check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None

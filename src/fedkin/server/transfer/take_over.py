@@ -128,7 +128,7 @@ class TakeOverService:
             return _Findings(TakeOverPlan("unreachable", self._node.archive.error))
         # The federation that a restore has replaced may have records left.
         if await self._node.archive.wait_until_archived(federation.name, _ARCHIVE_TIMEOUT_S) == "pending":
-            return _Findings(TakeOverPlan("unreachable", self._node.archive.describe_errors()))
+            return _Findings(TakeOverPlan("unreachable", self._node.archive.describe_errors(federation.name)))
         try:
             return await self._read_chain(archiver, federation, is_rehearsal)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
@@ -192,7 +192,9 @@ class TakeOverService:
                 )
             )
         if await archive.wait_until_archived(name, _ARCHIVE_TIMEOUT_S) != "archived":
-            cause = archive.describe_errors() or "the write is not finished, or another cluster came first"
+            cause = (
+                archive.describe_errors(name) or "the write is not finished, or another cluster came first"
+            )
             raise UnavailableError(f"federation {name!r} was not taken over in the archive yet: {cause}")
 
 

@@ -15,7 +15,7 @@ export function createPath(federation, segments, query = {}) {
 }
 
 export function showTokenError() {
-  document.getElementById("sign-in-error").textContent = "The token is not the admin token.";
+  document.getElementById("sign-in-error").textContent = "The token is wrong, expired or revoked.";
 }
 
 export async function fetchJson(path, signal, timeoutS = REQUEST_TIMEOUT_S) {

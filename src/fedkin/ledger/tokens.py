@@ -1,0 +1,32 @@
+"""The named tokens in the replicated state. See journal/named-tokens.md."""
+
+import msgspec
+
+from fedkin.protocol.tokens import TOKEN_ID_LENGTH, Role
+
+
+class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    token_hash: str
+    name: str
+    role: Role
+    federation: str | None
+    origin_id: str
+    """Of `federation`. Another federation that is later imported under its name does not accept the token."""
+    created_by: str
+    created_at_ms: int
+    expires_at_ms: int | None
+    is_revoked: bool = False
+    restore_count: int = 0
+    """The cluster's `restore_count` when the token was last known to have no revocation."""
+    archive_id: str = ""
+    """The archive that has the token's revocation, or that must get a future one."""
+
+    @property
+    def token_id(self) -> str:
+        return self.token_hash[:TOKEN_ID_LENGTH]
+
+    def is_expired(self, time_ms: int) -> bool:
+        return self.expires_at_ms is not None and self.expires_at_ms <= time_ms
+
+    def has_ended(self, time_ms: int) -> bool:
+        return self.is_revoked or self.is_expired(time_ms)

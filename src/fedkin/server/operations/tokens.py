@@ -1,0 +1,99 @@
+"""An owner's operations on named tokens. Each one can be retried."""
+
+import asyncio
+from contextlib import suppress
+
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
+from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT, MAX_TOKEN_COUNT
+from fedkin.ledger.tokens import Token
+from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
+from fedkin.protocol.messages import ArchiveState
+from fedkin.protocol.names import validate_name
+from fedkin.protocol.tokens import ADMIN_TOKEN_NAME, TokenInfo, TokenRequest
+from fedkin.server.operations.admin import AdminService
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_time_ms, has_archive
+from fedkin.server.state.principals import Principal, get_token_state
+
+
+class TokenService:
+    def __init__(self, context: NodeContext, admin: AdminService) -> None:
+        self._context = context
+        self._admin = admin
+
+    async def create_token(self, principal: Principal, request: TokenRequest) -> TokenInfo:
+        validate_name("name", request.name)
+        if not principal.can_see(request.federation):
+            raise PermissionDeniedError(
+                f"token {principal.name!r} can create tokens only for federation {principal.federation!r}"
+            )
+        if request.name == ADMIN_TOKEN_NAME:
+            raise InvalidRequestError(f"name {ADMIN_TOKEN_NAME!r} is reserved for the admin token")
+        await self._admin.wait_until_current()
+        registry, time_ms = self._context.registry, get_time_ms()
+        federation = registry.get_runtime(request.federation).federation if request.federation else None
+        token = Token(
+            request.token_hash,
+            request.name,
+            request.role,
+            request.federation,
+            federation.lifecycle.origin_id if federation else "",
+            principal.name,
+            time_ms,
+            None if request.lifetime_s is None else time_ms + round(1000 * request.lifetime_s),
+        )
+        outcome = await self._context.ledger.commit(TokenRecord(token))
+        if outcome.verdict is Verdict.LIMIT_REACHED:
+            raise InvalidRequestError(
+                f"a federation has at most {MAX_FEDERATION_TOKEN_COUNT} tokens, and a cluster "
+                f"{MAX_TOKEN_COUNT}: revoke one"
+            )
+        if not (stored := self._context.state.cluster.tokens.get(token.token_hash)):
+            raise ConflictError(f"a token named {token.name!r} exists: revoke it, or choose another name")
+        is_same = (stored.name, stored.role, stored.federation) == (token.name, token.role, token.federation)
+        if stored.is_revoked or not is_same:
+            raise ConflictError("token_hash was used before: generate another token")
+        return self._describe_token(stored)
+
+    async def list_tokens(self, principal: Principal) -> list[TokenInfo]:
+        return [self._describe_token(each) for each in await self._read_tokens(principal)]
+
+    async def revoke_token(self, principal: Principal, token_id: str) -> str:
+        """Return the token's hash. The revocation is complete once it is archived, and known to all nodes."""
+        tokens = [each for each in await self._read_tokens(principal) if each.token_id == token_id]
+        if not tokens:
+            raise NotFoundError(f"no token has the token_id {token_id[:80]!r}")
+        if not tokens[0].is_revoked:
+            await self._context.ledger.commit(TokenRevocationRecord(tokens[0].token_hash))
+        return tokens[0].token_hash
+
+    async def wait_until_archived(self, token_hash: str, timeout_s: float) -> ArchiveState:
+        """Return the state of a committed revocation."""
+        context = self._context
+        if not has_archive(context.config, context.state):
+            return "none"
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while (token := context.state.cluster.tokens.get(token_hash)) and not token.archive_id:
+                    await context.ledger.wait_for_position(context.state.cluster.position + 1)
+                return "archived"
+        return "pending"
+
+    async def _read_tokens(self, principal: Principal) -> list[Token]:
+        await self._admin.wait_until_current()
+        return [
+            each for each in self._context.state.cluster.tokens.values() if principal.can_see(each.federation)
+        ]
+
+    def _describe_token(self, token: Token) -> TokenInfo:
+        return TokenInfo(
+            token.token_id,
+            token.name,
+            token.role,
+            token.federation,
+            get_token_state(self._context.state, token),
+            token.created_by,
+            token.created_at_ms / 1000,
+            None if token.expires_at_ms is None else token.expires_at_ms / 1000,
+        )

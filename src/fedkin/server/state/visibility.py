@@ -1,0 +1,49 @@
+"""Reduces the cluster's status to what a token of one federation may learn.
+
+It names the fields to keep, so a new field is hidden until it is added here.
+"""
+
+from fedkin.protocol.messages import ArchiveStatus, ClusterStatus, NodeStatus
+from fedkin.server.state.principals import Principal
+
+_NAME_LIST_FIELDS = (
+    "suspended_federations",
+    "importing_federations",
+    "pending_moves",
+    "paused_federations",
+    "rehearsal_federations",
+    "fenced_federations",
+    "backfilling_federations",
+)
+_HIDDEN_ERROR = "a token of the whole cluster shows the cause"
+
+
+def filter_cluster_status(status: ClusterStatus, principal: Principal) -> ClusterStatus:
+    if not (name := principal.federation):
+        return status
+    return ClusterStatus(
+        [
+            NodeStatus(node.index, node.endpoint, node.state, purge_state=node.purge_state, zone=node.zone)
+            for node in status.nodes
+        ],
+        status.has_quorum,
+        status.tolerable_failure_count,
+        archive=status.archive and _filter_archive_status(status.archive, name),
+        zones=status.zones,
+        can_lose_any_zone=status.can_lose_any_zone,
+        **{field: [name] * (name in getattr(status, field)) for field in _NAME_LIST_FIELDS},
+    )
+
+
+def _filter_archive_status(status: ArchiveStatus, name: str) -> ArchiveStatus:
+    """An error can quote the key of another federation's object."""
+    return ArchiveStatus(
+        status.url and "(hidden)",
+        dict.fromkeys(status.errors, _HIDDEN_ERROR),
+        [name] * (name in status.pending_federations),
+        status.is_start_waiting,
+        status.is_start_unchecked,
+        {each: lag_s for each, lag_s in status.backup_lags_s.items() if each == name},
+        [name] * (name in status.incomplete_backups),
+        dict.fromkeys(status.backup_errors, _HIDDEN_ERROR),
+    )

@@ -1,0 +1,199 @@
+"""A named token ends with its expiry or revocation, on every node and after every kind of restore."""
+
+import json
+import shutil
+
+import pytest
+
+from fedkin import AuthenticationError, ConflictError, InvalidRequestError, NotFoundError
+from fedkin.client import transfer
+from fedkin.client.admin import AdminClient
+from fedkin.cluster.local.node_process import wait_until
+from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT
+from fedkin.protocol.names import hash_token
+from fedkin.testing import LocalCluster
+from tests.archive import clusters
+from tests.http.raw_client import RawClient, create_parameters
+from tests.transfer.commands import copy_data_directory, run_command
+
+
+def get_status(cluster, token, node_index=0, path="/v1/federations"):
+    return RawClient(cluster, token, node_index=node_index).send("GET", path).status
+
+
+def test_commands_work_within_their_roles(tmp_path):
+    with LocalCluster(1) as cluster:
+        clusters.create_federation(cluster)
+
+        def run_as(name, *arguments, exit_code=0):
+            return run_command(
+                None, *arguments, "--admin-file", tmp_path / f"{name}.toml", exit_code=exit_code
+            )
+
+        for role in ("viewer", "operator", "owner"):
+            options = "--role", role, "--federation", "chain", "--output", tmp_path / f"{role}.toml"
+            assert "fkt1_" not in run_command(cluster, "token", "create", role, *options)
+            assert (tmp_path / f"{role}.toml").stat().st_mode & 0o777 == 0o600
+        run_command(cluster, "token", "create", "second", *options, exit_code=1)
+        for arguments in (
+            ["cluster", "status"],
+            ["client", "list", "chain"],
+            ["client", "show", "chain", "a"],
+        ):
+            run_as("viewer", *arguments)
+        assert "needs the role owner" in run_as("viewer", "audit", "model", "chain", "a", exit_code=1)
+        assert "needs the role operator" in run_as("viewer", "client", "revoke", "chain", "a", exit_code=1)
+        for verb in ("enroll", "rotate"):
+            run_as("operator", "client", verb, "chain", "c", "--output-directory", tmp_path / "files")
+        run_as("operator", "client", "revoke", "chain", "c")
+        run_as("operator", "client", "erase", "chain", "a", "--confirm", "a", exit_code=1)
+        run_as("owner", "audit", "model", "chain", "a")
+        run_as("owner", "client", "erase", "chain", "a", "--confirm", "a")
+        run_as("owner", "federation", "backup", "chain", tmp_path / "backup")
+        run_as("owner", "token", "revoke", "viewer")
+        assert "is revoked" in run_as("viewer", "client", "list", "chain", exit_code=1)
+        tokens = json.loads(run_as("owner", "token", "list", "--json"))
+        assert [each["state"] for each in tokens] == ["revoked", "valid", "valid"]
+        assert round(tokens[0]["expires_at_s"] - tokens[0]["created_at_s"]) == 90 * 86_400
+        run_as("owner", "federation", "delete", "chain", "--confirm", "chain")
+
+        output = run_command(
+            cluster, "token", "create", "x", "--role", "viewer", "--expires", "never", "--json"
+        )
+        assert json.loads(output)["expires_at_s"] is None
+        assert get_status(cluster, json.loads(output)["token"]) == 200
+
+
+def test_names_expiry_repetitions_and_limits():
+    with LocalCluster(1) as cluster:
+        admin, raw_admin = cluster.admin, RawClient(cluster, cluster.admin_token)
+        cluster.create_federation("chain", create_parameters(size=4))
+        token, _ = admin.create_token("short", "viewer", lifetime_s=0.5)
+        wait_until(lambda: get_status(cluster, token) == 401, "the token has expired")
+        admin.create_token("short", "viewer")
+        for name, federation, error_type in [
+            ("short", None, ConflictError),
+            ("admin", None, InvalidRequestError),
+            ("line\n", None, InvalidRequestError),
+            ("typo", "absent", NotFoundError),
+        ]:
+            with pytest.raises(error_type):
+                admin.create_token(name, "viewer", federation=federation)
+
+        body = json.dumps({"name": "late", "role": "owner", "token_hash": hash_token("fkt1_late")}).encode()
+        assert (
+            raw_admin.send("POST", "/v1/tokens", body).json == raw_admin.send("POST", "/v1/tokens", body).json
+        )
+        admin.revoke_token("late")
+        raw_admin.send("POST", "/v1/tokens", body).assert_error(409, "conflict")
+        assert get_status(cluster, "fkt1_late") == 401
+
+        for index in range(MAX_FEDERATION_TOKEN_COUNT):
+            admin.create_token(f"t{index}", "viewer", federation="chain")
+        with pytest.raises(InvalidRequestError, match="at most"):
+            admin.create_token("excess", "viewer", federation="chain")
+        admin.revoke_token("t7")
+        admin.create_token("excess", "viewer", federation="chain")
+
+
+def test_token_does_not_apply_to_another_federation_of_the_same_name(tmp_path):
+    with LocalCluster(1) as cluster, LocalCluster(1) as other_cluster:
+        for each in (cluster, other_cluster):
+            clusters.create_federation(each)
+        token, _ = cluster.admin.create_token("tenant", "owner", federation="chain")
+        assert get_status(other_cluster, token) == 401
+        transfer.back_up_federation(other_cluster.admin, "chain", tmp_path / "backup")
+        cluster.admin.delete_federation("chain", confirm="chain")
+        transfer.restore_federation(cluster.admin, tmp_path / "backup")
+        assert get_status(cluster, token, path="/v1/federations/chain/clients") == 401
+
+
+def test_node_without_a_quorum_accepts_a_token_only_for_status_and_only_until_its_revocation_ends():
+    with LocalCluster(3, node_settings={"max_stale_read_s": 3600}) as cluster:
+        tokens = [cluster.admin.create_token(name, "owner")[0] for name in ("kept", "revoked")]
+        assert [get_status(cluster, token, index) for token in tokens for index in range(3)] == [200] * 6
+        cluster.admin.revoke_token("revoked")
+        assert [get_status(cluster, tokens[1], index) for index in range(3)] == [401] * 3
+        wait_until(lambda: cluster.is_node_ready(0), "node 0 has a lease")
+        for index in (1, 2):
+            cluster.kill_node(index)
+        wait_until(lambda: get_status(cluster, None, path="/servingz") == 503, "node 0 has no quorum")
+        assert get_status(cluster, tokens[1], path="/v1/cluster") in (401, 503)
+        assert get_status(cluster, tokens[0], path="/v1/tokens") == 503
+
+
+def test_paused_node_does_not_accept_a_token_that_was_revoked_meanwhile():
+    with LocalCluster(3, node_settings={"max_stale_read_s": 5}) as cluster:
+        token, _ = cluster.admin.create_token("helpdesk", "viewer")
+        assert get_status(cluster, token, 2) == 200
+        cluster.pause_node(2)
+        with AdminClient(cluster.endpoints[:2], cluster.admin_token) as admin:
+            admin.revoke_token("helpdesk")
+        for index in (0, 1):
+            cluster.kill_node(index)
+        cluster.resume_node(2)
+        for path in ("/v1/cluster", "/v1/cluster/overview"):
+            assert get_status(cluster, token, 2, path) in (401, 503)
+        assert b"metrics_hidden 1" in RawClient(cluster, token, node_index=2).send("GET", "/metrics").body
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_start_from_old_disks_repeats_the_archived_revocation_and_keeps_the_other_tokens(
+    tmp_path, node_count
+):
+    with LocalCluster(node_count, archive=tmp_path / "archive") as cluster:
+        clusters.create_federation(cluster)
+        kept, revoked = (cluster.admin.create_token(name, "owner")[0] for name in ("kept", "revoked"))
+        clusters.kill_nodes(cluster)
+        clusters.snapshot_disks(cluster, tmp_path / "disks")
+        clusters.start_nodes(cluster)
+        cluster.admin.revoke_token("revoked")
+        clusters.roll_back_disks(cluster, tmp_path / "disks")
+        with clusters.unmount_archive(cluster):
+            clusters.start_nodes(cluster, wait=False)
+            wait_until(lambda: cluster.is_waiting_for_archive(0), "the start waits")
+            assert get_status(cluster, revoked, path="/v1/cluster") == 503
+            cluster.admin.skip_archive_check()
+            wait_until(lambda: get_status(cluster, cluster.admin_token) == 200, "the cluster serves")
+            assert get_status(cluster, revoked) == 503
+
+        def is_kept_token_valid():
+            assert get_status(cluster, revoked) != 200
+            return get_status(cluster, kept) == 200 and clusters.get_phase(cluster)["phase"] == "suspended"
+
+        wait_until(is_kept_token_valid, "the archive has confirmed the token")
+        assert get_status(cluster, revoked) == 401
+
+
+def test_revocation_is_pending_while_the_archive_is_unreachable(tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive") as cluster:
+        clusters.create_federation(cluster)
+        token, info = cluster.admin.create_token("helpdesk", "viewer")
+        path = f"/v1/tokens/{info.token_id}"
+        with clusters.unmount_archive(cluster):
+            response = clusters.send_admin_request(cluster, "DELETE", path)
+            assert (response.status, response.json["archive_state"]) == (202, "pending")
+            assert get_status(cluster, token) == 401
+        wait_until(
+            lambda: clusters.send_admin_request(cluster, "DELETE", path).status == 204, "it is archived"
+        )
+        shutil.rmtree(tmp_path / "archive" / "revoked-tokens")
+        cluster.admin.reset_archive()
+        wait_until(
+            (tmp_path / "archive" / "revoked-tokens" / hash_token(token)).exists, "it is written again"
+        )
+
+
+def test_start_from_copies_without_an_archive_invalidates_every_named_token(tmp_path):
+    with LocalCluster(1, archive=None) as cluster:
+        token, _ = cluster.admin.create_token("helpdesk", "viewer")
+        copy_data_directory(cluster, cluster.get_data_directory(0), tmp_path / "copy")
+        assert get_status(cluster, token) == 200
+        cluster.admin.revoke_token("helpdesk")
+        copy_data_directory(cluster, tmp_path / "copy", cluster.get_data_directory(0))
+        with (
+            AdminClient(cluster.endpoints, token) as viewer,
+            pytest.raises(AuthenticationError, match="old disks"),
+        ):
+            viewer.list_federations()
+        assert [each.state for each in cluster.admin.list_tokens()] == ["unconfirmed"]
