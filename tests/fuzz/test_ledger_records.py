@@ -154,10 +154,6 @@ def generate_records(driver):
     yield records.CopiedDiskRecord(0, 0, 2000, 2000)
     yield change_phase("f", "active")
     yield records.ArchiveRecord(0, ARCHIVE_ID, "cluster", WRITER_ID)
-    for name, federation in [("a", None), ("b", "f")]:
-        yield records.TokenRecord(Token(name, name, "viewer", federation, "", "admin", 1, 2))
-    yield records.TokenRevocationRecord("a")
-    yield records.TokenCheckRecord(ARCHIVE_ID, driver.cluster.restore_count, ["a"], ["b"])
     yield records.ColdStartRecord(1, "")
     yield records.ColdStartRecord(2, "nonce")
     for name in "fg":
@@ -172,6 +168,10 @@ def generate_records(driver):
     yield records.RollbackRecord(WRITER_ID, 4000)
     yield records.IncarnationRecord(0, 1, 2)
     yield report_progress(60.0)
+    for name, federation in [("a", None), ("b", "f")]:
+        yield records.TokenRecord(Token(name, name, "viewer", federation, "", "admin", 1, 2))
+    yield records.TokenRevocationRecord("a")
+    yield records.TokenCheckRecord(ARCHIVE_ID, driver.cluster.restore_count, ["a"], ["b"])
 
 
 def encode_state(state):

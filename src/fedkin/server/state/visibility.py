@@ -3,6 +3,8 @@
 It names the fields to keep, so a new field is hidden until it is added here.
 """
 
+from msgspec.structs import replace
+
 from fedkin.protocol.messages import ArchiveStatus, ClusterStatus, NodeStatus
 from fedkin.server.state.principals import Principal
 
@@ -21,9 +23,16 @@ _HIDDEN_ERROR = "a token of the whole cluster shows the cause"
 def filter_cluster_status(status: ClusterStatus, principal: Principal) -> ClusterStatus:
     if not (name := principal.federation):
         return status
-    return ClusterStatus(
+    filtered = ClusterStatus(
         [
-            NodeStatus(node.index, node.endpoint, node.state, purge_state=node.purge_state, zone=node.zone)
+            NodeStatus(
+                node.index,
+                node.endpoint,
+                node.state,
+                purge_state=node.purge_state,
+                zone=node.zone,
+                release=node.release,
+            )
             for node in status.nodes
         ],
         status.has_quorum,
@@ -31,8 +40,9 @@ def filter_cluster_status(status: ClusterStatus, principal: Principal) -> Cluste
         archive=status.archive and _filter_archive_status(status.archive, name),
         zones=status.zones,
         can_lose_any_zone=status.can_lose_any_zone,
-        **{field: [name] * (name in getattr(status, field)) for field in _NAME_LIST_FIELDS},
+        level=status.level,
     )
+    return replace(filtered, **{each: [name] for each in _NAME_LIST_FIELDS if name in getattr(status, each)})
 
 
 def _filter_archive_status(status: ArchiveStatus, name: str) -> ArchiveStatus:
