@@ -25,9 +25,7 @@ def run_counting_node() -> None:
     from fedkin.cli import main
     from fedkin.object_store.directory import DirectoryStore
     from fedkin.server.archive import archiver
-    from fedkin.server.operations import admin
 
-    admin.MAX_FEDERATION_COUNT = 4096
     if os.environ["CHECK_ALL"]:
         archiver._CHECKS_PER_INTERVAL = archiver._MAX_CHAINS_PER_CYCLE = 4096
     descriptor = os.open(Path(sys.argv[-1]).with_name("operations"), os.O_CREAT | os.O_APPEND | os.O_WRONLY)

@@ -17,7 +17,7 @@ from fedkin.ledger.rules import retention
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.operations import models, service
-from fedkin.server.state.federations import FederationRuntime
+from fedkin.server.state.federations import FederationRegistry
 from fedkin.server.sync.coordinator import Coordinator
 from tests.faults import broken_node
 
@@ -92,14 +92,15 @@ def send_sample_count():
 
 
 def update_initial_parameters():
-    index_clients = FederationRuntime.index_clients
+    handle_applied = FederationRegistry.handle_applied
 
-    def index_and_update(runtime, clients):
-        index_clients(runtime, clients)
-        if runtime.latest_count > 100:
-            runtime.initial_payload = runtime.initial_payload[::-1].copy()
+    def handle_and_update(registry, record):
+        handle_applied(registry, record)
+        for runtime in registry.runtimes.values():
+            if runtime.latest_count > 100:
+                runtime.initial_payload = runtime.initial_payload[::-1].copy()
 
-    FederationRuntime.index_clients = index_and_update
+    FederationRegistry.handle_applied = handle_and_update
 
 
 def choose_one_neighbor_less():

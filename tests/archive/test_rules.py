@@ -1,6 +1,5 @@
 """Seeded histories of three ledgers on one archive, with failed writes, replays, rollbacks and take-overs."""
 
-import copy
 import os
 import random
 from collections import Counter
@@ -11,14 +10,14 @@ import pytest
 
 from fedkin.ledger import records
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import ClientRow
 from fedkin.ledger.state_machine import StateMachine
 from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.archive import ArchivedCredential
 from fedkin.server.archive.chains import Chains
 from fedkin.server.archive.objects import ArchiveObjects
 from fedkin.server.transfer.take_over import convert_credential
-from tests.ledger.records import CLIENT_IDS, LedgerDriver
+from tests.ledger.records import CLIENT_IDS, LedgerDriver, copy_state
 
 SEED_COUNT = int(os.environ.get("FEDKIN_FUZZ_SEED_COUNT", "100"))
 ARCHIVE_ID = "a" * 32
@@ -51,7 +50,7 @@ class FailingStore:
 
 class Cluster:
     def __init__(self, history, state, log=()):
-        self.history, self.machine, self.log = history, StateMachine(copy.deepcopy(state)), list(log)
+        self.history, self.machine, self.log = history, StateMachine(copy_state(state)), list(log)
         self.state = self.machine.state
         self.federation = self.state.federations["f"]
         self.lifecycle = self.federation.lifecycle
@@ -166,7 +165,7 @@ class History:
         await self.activate_federation(cluster)
 
     async def take_snapshot(self, cluster):
-        self.snapshots.append((copy.deepcopy(cluster.state), list(cluster.log)))
+        self.snapshots.append((copy_state(cluster.state), list(cluster.log)))
 
     async def start_snapshot(self, _):
         cluster = Cluster(self, *self.generator.choice(self.snapshots[-4:]))
@@ -247,5 +246,5 @@ def test_last_record_declares_a_backlog_that_it_cannot_hold(record_size, expecte
 
 @pytest.mark.parametrize(("erased_sequence", "expected_time_ms"), [(0, 1), (5, 0)])
 def test_erasure_without_a_time_is_repeated_only_if_the_backup_lacks_it(erased_sequence, expected_time_ms):
-    client = Client("a", 0, "hash", 1, erased_sequence=erased_sequence)
+    client = ClientRow("a", 0, "hash", 1, erased_sequence=erased_sequence)
     assert convert_credential(ArchivedCredential(0, 3, None, 0, 5), client).erased_time_ms == expected_time_ms

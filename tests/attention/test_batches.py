@@ -30,7 +30,7 @@ def test_batch_equals_single_calls(rule, client_count):
     selections = attention.select_neighbors_batch(clients, sketches, [True] * 5 + [False])
     assert selections[:5] == list(map(attention.select_neighbors, clients[:5], sketches))
     assert all(selection.neighbors for selection in selections[:5])
-    assert selections[5] == ([], [1.0], compute_upload_profile(attention, 0, sketches[5]), [])
+    assert selections[5] == ([], [1.0], compute_upload_profile(attention, 0, sketches[5]), b"")
     assert attention.select_neighbors_batch([], []) == []
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedkin.attention.signals import compute_effective_count
-from fedkin.ledger.state import Client, Model, Upload
+from fedkin.ledger.state import ClientRow, Model, Upload
 from fedkin.server.dashboard.activity import estimate_quantile
 from fedkin.server.dashboard.client_history import MAX_SAMPLED_VERSION_COUNT, HistoryReader
 from fedkin.server.dashboard.client_table import ClientQuery, read_client_table
@@ -97,7 +97,7 @@ def test_latency_quantile_lies_in_the_bucket_of_the_exact_one():
 
 def create_random_client(generator, index):
     client_id = f"{generator.choice(['Store', 'mall', 'x'])}-{generator.integers(1000)}-{index}"
-    client = Client(client_id, index, None if generator.random() < 0.1 else "hash", 1)
+    client = ClientRow(client_id, index, None if generator.random() < 0.1 else "hash", 1)
     if generator.random() < 0.9:
         client.upload = create_upload(
             index, client_id, time.time() - generator.choice([10, 9000]) - index / 8
@@ -177,7 +177,7 @@ async def test_long_history_with_gaps_is_searched_by_time_and_sampled_evenly():
         ],
         find_uploads=lambda upload_ids, _: [uploads[each] for each in upload_ids],
     )
-    reader = HistoryReader(replica, "chain", Client("own", 0, "hash", 1, model=models[0]))
+    reader = HistoryReader(replica, "chain", ClientRow("own", 0, "hash", 1, model=models[0]))
     for time_s in (0, 50, 51, 999, 1000, 1001, 1399, 5000):
         page = await reader.read_page(await reader.find_last_version(time_s), 1)
         expected = [version for each, version in versions.items() if each < time_s]

@@ -13,13 +13,12 @@ from tests.transfer.test_imported_gaps import transfer_federation
 DAY_S = 86_400
 DATE_UPLOADS_A_DAY_EARLIER = f"""
 from msgspec.structs import replace
-from fedkin.ledger.rules import uploads
+from fedkin.ledger.rules import rounds
 
-def apply_upload(state, changes, record, format_version, original=uploads.apply_upload):
-    record = replace(record, received_at_s=record.received_at_s - {DAY_S})
-    return original(state, changes, record, format_version)
+def apply_round(state, changes, record, original=rounds.apply_round):
+    return original(state, changes, replace(record, received_at_s=record.received_at_s - {DAY_S}))
 
-uploads.apply_upload = apply_upload
+rounds.apply_round = apply_round
 """
 
 

@@ -7,8 +7,9 @@ import sys
 from msgspec.structs import replace
 
 from fedkin.attention import Attention, Selection
+from fedkin.attention.table import UPLOAD_SIZE
 from fedkin.cli import main
-from fedkin.ledger.rules import uploads
+from fedkin.ledger.rules import rounds
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.holder import holder
 from fedkin.server.operations import service
@@ -32,7 +33,7 @@ def acknowledge_before_sync() -> None:
 
 
 def skip_deduplication() -> None:
-    for module in (uploads, service, sync_round):
+    for module in (rounds, service, sync_round):
         module.contains_sequence = lambda boundaries, sequence: False
 
 
@@ -74,7 +75,7 @@ def remove_neighbors(change_weights) -> None:
         return selection._replace(
             neighbors=selection.neighbors[kept],
             weights=weights,
-            neighbor_uploads=selection.neighbor_uploads[kept],
+            neighbor_uploads=selection.neighbor_uploads[: kept.stop * UPLOAD_SIZE],
         )
 
     Attention.select_neighbors_batch = lambda *arguments, **options: [

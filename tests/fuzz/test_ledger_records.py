@@ -13,7 +13,7 @@ from fedkin.ledger import levels, records
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
 from fedkin.ledger.replica import open_replica
-from fedkin.ledger.state import Client, Lifecycle, Model, Upload
+from fedkin.ledger.state import ClientRow, Lifecycle, Model, Upload
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.errors import InvalidRequestError
@@ -28,7 +28,7 @@ INTEGERS = [0, 1, 2, 3, -1, 2**31, 2**62, 2**62 + 1, 2**63 - 2, 2**63 - 1, 2**63
 FLOATS = [0.0, -1.0, 1e300, math.inf, -math.inf, math.nan]
 STRINGS = ["", "a", "b", "f", "g", "\0", "é/", "int8", "fedamp", "I64", "active", "moved", "suspended"]
 ARCHIVE_ID, WRITER_ID = "a" * 32, "b" * 32
-ROW_TYPES = {"models": Model, "clients": Client}
+ROW_TYPES = {"models": Model, "clients": ClientRow}
 
 
 @pytest.fixture(autouse=True)
@@ -130,11 +130,11 @@ def generate_records(driver):
         models, clients = [], []
         for index, client_id in enumerate("ab"):
             upload = Upload(
-                3 + index, "g", client_id, 1, 1, "digest", uploads[index].record.attempt_id, 1, 1, 0.0
+                3 + index, "g", client_id, 1, 1, "ab" * 32, uploads[index].record.attempt_id, 1, 1, 0.0
             )
             models.append(Model("g", client_id, 1, 1, upload.upload_id, create_blend([4 - index])))
             clients.append(
-                Client(client_id, index, "hash", 1, (1, 2), upload, models[-1], PROFILE, changed_round_id)
+                ClientRow(client_id, index, "hash", 1, (1, 2), upload, models[-1], PROFILE, changed_round_id)
             )
         yield records.ImportRowsRecord("g", list(map(msgspec.msgpack.encode, models)), [])
         yield records.ImportRowsRecord("g", [], list(map(msgspec.msgpack.encode, clients)))
@@ -148,6 +148,9 @@ def generate_records(driver):
     yield records.BackfillModelsRecord("g", [old_model], 1, True, get_lifecycle("g").history_key)
     yield driver.create_upload("a", 2, [4], federation="g")
     yield driver.create_upload("a", 3, [4], federation="g", basis=records.BlendBasis(1, [1], [1]))
+    yield driver.create_round(
+        [driver.create_upload("a", 4, [4], federation="g", basis=records.BlendBasis(1, [1], [1]))]
+    )
     yield records.ErasureRecord("g", "b", 1, [4], 7)
     yield records.ErasedInputsRecord("g", [4])
     yield report_progress(30.0)
@@ -177,7 +180,14 @@ def generate_records(driver):
 def encode_state(state):
     """The bytes also compare NaN. A failed creation drops its chunks."""
     federations = [
-        (each.definition, each.settings, each.retention, each.lifecycle, each.clients, each.clients_by_index)
+        (
+            each.definition,
+            each.settings,
+            each.retention,
+            each.lifecycle,
+            [*each.clients],
+            [client.get_row() for client in each.clients_by_index],
+        )
         for _, each in sorted(state.federations.items())
     ]
     return msgspec.msgpack.encode([replace(state.cluster, position=0, initial_chunks={}), federations])
@@ -202,12 +212,11 @@ async def run_history(seed, path):
         except InvalidRequestError:
             return None
         except msgspec.ValidationError:  # The type checker excludes a None in these.
-            assert isinstance(record, records.UploadRecord | records.ModelRecord)
+            assert isinstance(record, records.RoundRecord | records.ModelRecord)
             return None
         before = encode_state(replica.state)
         if (verdict := driver.apply(record).verdict) is Verdict.APPLIED:
             registry.handle_applied(record)
-            registry.index_changed_clients()
         assert verdict is not Verdict.INVALID or encode_state(replica.state) == before, record
         return verdict
 

@@ -1,6 +1,9 @@
 """Builders of valid records, and a state machine with one federation."""
 
+import copy
 from array import array
+
+import numpy as np
 
 from fedkin.attention.profiles import PROFILE_SIZE, PROFILE_VERSION
 from fedkin.ledger.placement.grid import get_grid
@@ -12,10 +15,12 @@ from fedkin.ledger.records import (
     IncarnationRecord,
     InitialChunkRecord,
     ProgressRecord,
+    RoundRecord,
     UploadRecord,
     create_attempt_id,
 )
-from fedkin.ledger.state import create_state
+from fedkin.ledger.row_types import NO_MODEL, ROUND_NEIGHBOR_DTYPE, ROUND_ROW_DTYPE
+from fedkin.ledger.state import Federation, LedgerState, create_state
 from fedkin.ledger.state_machine import StateMachine
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
@@ -32,6 +37,17 @@ def create_blend(neighbor_upload_ids):
         array("d", weights).tobytes(),
         0.0,
     )
+
+
+def copy_state(state):
+    result = LedgerState(copy.deepcopy(state.cluster))
+    for each in state.federations.values():
+        fields = each.definition, each.settings, each.settings_generation, each.retention, each.lifecycle
+        result.add_federation(federation := Federation(*copy.deepcopy(fields)))
+        federation.table.upload_count = each.table.upload_count
+        for client in each.clients_by_index:
+            federation.add_client(client.client_id).set_row(client.get_row())
+    return result
 
 
 class LedgerDriver:
@@ -82,6 +98,37 @@ class LedgerDriver:
             "blend": None if neighbor_upload_ids is None else create_blend(neighbor_upload_ids),
         }
         return UploadRecord(**fields | overrides)
+
+    def create_round(self, uploads):
+        """Return the `RoundRecord` of `UploadRecord`s, with the first placement. A blend needs a basis."""
+        rows, neighbors, weights = [], [], b""
+        for each in uploads:
+            federation = self.machine.state.federations.get(each.federation)
+            client = federation and federation.clients.get(each.client_id)
+            generation, model_digest, count = 0, b"", NO_MODEL
+            if blend := each.blend:
+                upload_ids = array("q", blend.neighbor_upload_ids)
+                neighbors += zip(
+                    upload_ids, each.basis.neighbor_sequences, each.basis.neighbor_indexes, strict=True
+                )
+                generation, model_digest = each.basis.settings_generation, bytes.fromhex(blend.digest)
+                weights, count = weights + blend.weights, len(upload_ids)
+            identity = (
+                federation.federation_id if federation else 1,
+                each.credential_generation,
+                each.sequence,
+            )
+            digests = bytes.fromhex(each.digest), each.attempt_id, model_digest
+            rows.append((*identity, generation, *digests, client.index if client else 10**6, count))
+        return RoundRecord(
+            [(0, uploads[0].holder_incarnations, uploads[0].parity_count)],
+            uploads[0].received_at_s,
+            np.array(rows, ROUND_ROW_DTYPE).tobytes(),
+            np.array(neighbors, ROUND_NEIGHBOR_DTYPE).tobytes(),
+            weights,
+            b"".join(each.profile[:PROFILE_SIZE] for each in uploads),
+            {index: suffix for index, each in enumerate(uploads) if (suffix := each.profile[PROFILE_SIZE:])},
+        )
 
     def report_clock(self, node_index, clock_s):
         cluster = self.cluster

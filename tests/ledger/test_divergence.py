@@ -31,7 +31,7 @@ from fedkin.ledger.records import (
     encode_entry,
     encode_record,
 )
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import ClientRow
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.node import Node
 from fedkin.testing import LocalCluster
@@ -233,7 +233,7 @@ def test_diverged_node_does_not_answer_while_the_log_is_full(tmp_path):
             cluster.admin.update_settings("f", {"neighbor_count": 7})  # Node 0 applies it after the upgrade.
             for index in (1, 2):
                 cluster.stop_node(index)
-            row = msgspec.structs.replace(decode_row("clients", data, Client), base_version=7)
+            row = msgspec.structs.replace(decode_row("clients", data, ClientRow), base_version=7)
             connection.execute("UPDATE clients SET data = ?", (encode_row(row),))
         (tmp_path / "upgraded").touch()
         for index in range(3):

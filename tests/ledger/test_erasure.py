@@ -14,7 +14,7 @@ from fedkin.ledger.rules.export_checks import list_required_ids
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
-from fedkin.server.sync.plan import BlendPlan
+from fedkin.server.sync.plan import plan_repeat
 from tests.ledger.records import CLIENT_IDS, PROFILE, LedgerDriver
 from tests.ledger.stored_history import copy_history, read_stored_rows, run_maintenance
 from tests.ledger.test_replica import add_syncs, open_replica
@@ -52,9 +52,8 @@ def test_model_of_a_lagging_coordinator_commits_exactly_if_its_neighbors_and_set
         for client_id in generator.sample(other_ids, 2):
             change_token(driver, client_id, "hash")
             neighbors.append(driver.apply(create_next_upload(driver, client_id)).upload)
-        indexes = [federation.clients[each.client_id].index for each in neighbors]
-        plan = BlendPlan((b"", 0, 0), neighbors, indexes, [1 / 3] * 3)
-        blend, basis = plan.create_blend("digest"), plan.create_basis(federation.settings_generation)
+        plan = plan_repeat(federation, [neighbors[0], *neighbors], [1 / 3] * 3)
+        blend, basis = plan.create_blend("ab" * 32), plan.create_basis(federation.settings_generation)
 
         revoked_ids, erased_ids, has_new_settings = set(), set(), False
         for action in generator.choices(["revoke", "erase", "readmit", "settings"], [3, 2, 6, 1], k=3):
@@ -154,9 +153,12 @@ async def test_start_removes_the_erased_lineages_that_an_earlier_release_brought
 async def test_repeated_page_of_an_import_brings_no_erased_lineage_back(tmp_path):
     source = LedgerDriver(3)
     add_syncs(source, [1, 2])
-    models = [msgspec.msgpack.encode(replace(each, federation="g")) for each in source.machine.changes.models]
+    models = [
+        msgspec.msgpack.encode(replace(each, federation="g"))
+        for each in source.machine.changes.list_models(source.machine.state)
+    ]
     erase_client(source, "a")
-    client = msgspec.msgpack.encode(source.federation.clients["a"])
+    client = msgspec.msgpack.encode(source.federation.clients["a"].get_row())
 
     replica = open_replica(tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine)

@@ -14,9 +14,9 @@ from tests.ledger.records import PROFILE, LedgerDriver
 def decode_client(profile=PROFILE, digest="0" * 64, weight=1.0):
     driver = LedgerDriver(3)
     blend = Blend(digest, b"", array("d", [weight]).tobytes())
-    driver.apply(driver.create_upload("a", 1, profile=profile, blend=blend))
-    client, settings = driver.federation.clients["a"], driver.federation.settings
-    client.token_hash = None
+    driver.apply(driver.create_upload("a", 1, [], profile=profile))
+    client, settings = driver.federation.clients["a"].get_row(), driver.federation.settings
+    client.token_hash, client.model = None, msgspec.structs.replace(client.model, blend=blend)
     summary = SimpleNamespace(settings=settings, time_s=1.7e9)
     return decode_rows(
         "f", settings, SimpleNamespace(summary=summary, models=[], clients=[msgspec.msgpack.encode(client)])

@@ -19,7 +19,7 @@ from fedkin.ledger import replica as replica_module
 from fedkin.ledger.records import FORMAT_VERSION, decode_entry
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import ClientRow
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import compute_digest
 from fedkin.testing import LocalCluster
@@ -92,7 +92,7 @@ def test_deeply_nested_entry_or_row_is_invalid():
     nested = msgspec.Raw(b"\x91" * 5000 + b"\xc0")
     with pytest.raises(ValueError, match="nested too deeply"):
         decode_entry(msgspec.msgpack.encode([FORMAT_VERSION, b"", [], nested]))
-    row = msgspec.msgpack.encode([*msgspec.structs.astuple(Client("a", 0, None, 1)), nested])
+    row = msgspec.msgpack.encode([*msgspec.structs.astuple(ClientRow("a", 0, None, 1)), nested])
     with pytest.raises(VALIDATION_ERRORS):
         CLIENT_DECODER.decode(row)
 

@@ -104,7 +104,7 @@ def test_import_assigns_each_upload_one_rising_id_in_any_order_of_delivery(sourc
         driver.apply(driver.create_upload("a", sequence) if index < 0 else batches[index % len(batches)])
     progress, stored = (
         driver.machine.state.federations["g"].lifecycle.imported,
-        driver.machine.changes.uploads,
+        {each.upload_id: each for each in driver.machine.changes.list_uploads(driver.machine.state)},
     )
     assert list(stored) == sorted(stored)
     assert len(stored) == len(source_ids) + sum(index < 0 for index in deliveries)

@@ -8,6 +8,8 @@ from unittest.mock import Mock
 import numpy as np
 
 from fedkin.ledger import state
+from fedkin.ledger.packing import pack_upload
+from fedkin.protocol.messages import FederationSettings
 from fedkin.server.holder.copier import BATCH_BYTES, MAX_BATCH_COUNT, FragmentCopier
 
 SIZES_BYTES = {"large": BATCH_BYTES // 4, "small": 1024}
@@ -76,7 +78,11 @@ async def test_fragment_that_was_dropped_as_corrupt_before_its_commit_is_copied(
     context.is_retained = lambda _: True
     copier = FragmentCopier(context, Mock(), Mock(), context.state.cluster.configuration)
     copier._scanned_corrupt_count = 1
-    copier.handle_upload(state.Upload(7, "small", "a", 1, 1, "", bytes(16), 0, 1, 0.0, holder_mask=0b111))
+    federation = state.Federation(state.FederationDefinition("small", [], "", b""), FederationSettings())
+    federation.add_client("a")
+    context.state.add_federation(federation)
+    upload = state.Upload(7, "small", "a", 1, 1, "00" * 32, bytes(15) + b"1", 0, 1, 0.0, holder_mask=0b111)
+    copier.handle_round(pack_upload(upload, federation.federation_id, 0))
     task = asyncio.create_task(copier._check_recent_uploads())
     async with asyncio.timeout(30):
         while list(copier._latest.upload_ids) != [7]:

@@ -11,11 +11,13 @@ import numpy as np
 from fedkin.cluster.network.peers import PeerStatus
 from fedkin.cluster.network.transport import run_handler
 from fedkin.compiled.memory import copy_ranges
+from fedkin.ledger.packing import pack_upload
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.placement.grid import assign_slices_by_index
 from fedkin.ledger.placement.keys import get_tags
 from fedkin.ledger.records import create_attempt_id
-from fedkin.ledger.state import Upload, create_state
+from fedkin.ledger.state import Federation, FederationDefinition, Upload, create_state
+from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import compute_digest
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.conversion import Conversion
@@ -39,6 +41,10 @@ class Cluster:
         self.directories = (directory / str(index) for index in itertools.count())
         self.state, self.nodes, self.uploads, self.payloads = create_state(5), {}, [], []
         self.cluster = self.state.cluster
+        for name in SIZES_BYTES:
+            federation = Federation(FederationDefinition(name, [], "", b""), FederationSettings())
+            federation.add_client("a")
+            self.state.add_federation(federation)
 
     async def iterate_uploads(self):
         yield self.uploads
@@ -123,7 +129,9 @@ class Cluster:
         self.uploads.append(upload)
         self.payloads.append(payload.tobytes() if is_stored else UploadLostError)
         for node in self.nodes.values():
-            node.catch_up.handle_upload(upload)
+            node.catch_up.handle_round(
+                pack_upload(upload, self.state.federations[federation].federation_id, 0)
+            )
 
     def set_resize(self, resize):
         self.cluster.resize = resize

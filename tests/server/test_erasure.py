@@ -55,7 +55,7 @@ def read_profile(cluster, federation, client_id, sequence):
     def find_profile():
         with contextlib.closing(sqlite3.connect(cluster.get_data_directory(0) / "ledger.sqlite")) as database:
             rows = database.execute("SELECT data FROM clients WHERE federation = ?", (federation,)).fetchall()
-        for client in (decode_row("clients", data, state.Client) for (data,) in rows):
+        for client in (decode_row("clients", data, state.ClientRow) for (data,) in rows):
             if client.client_id == client_id and client.upload and client.upload.sequence == sequence:
                 profiles.append(client.profile)
         return bool(profiles)

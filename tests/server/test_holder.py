@@ -60,7 +60,6 @@ class HolderNode:
         record = self.driver.create_upload(client_id, 1, profile=profile)
         upload_id = self.driver.apply(record).upload.upload_id
         self.registry.handle_applied(record)
-        self.registry.index_changed_clients()
         return np.array([(record.attempt_id, upload_id, index)], UPLOAD_DTYPE)
 
     def store_values(self, uploads, values):

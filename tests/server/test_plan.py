@@ -29,7 +29,6 @@ class PlanningNode:
     def apply_record(self, record):
         outcome = self.driver.apply(record)
         self.registry.handle_applied(record)
-        self.registry.index_changed_clients()
         return outcome
 
 

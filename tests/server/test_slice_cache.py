@@ -76,7 +76,6 @@ class CachingNode:
     def commit_upload(self, record):
         assert self.driver.apply(record).upload
         self._registry.handle_applied(record)
-        self._registry.index_changed_clients()
         return record
 
     def run_traffic(self, duration_s):

@@ -165,7 +165,7 @@ async def test_late_models_are_retained_within_a_size_and_a_time(monkeypatch):
     blends, model = SharedBlends(), ModelBytes(np.zeros(10, np.uint8), "")
     cases = {b"a": (model, True), b"b": (model, True), b"c": (model, True), b"d": (model, False)}
     for key, (result, is_late) in (cases | {b"e": (UnavailableError("declined"), True)}).items():
-        blend = blends.add_blend(PendingBlend(None, BlendPlan((key, 1, 0), [], [], [1.0])))
+        blend = blends.add_blend(PendingBlend(None, BlendPlan((key, 1, 0), b"", [], [1.0])))
         blends.finish_blend(blend, result, is_late=is_late)
     assert [key for key in [*cases, b"e"] if blends.find_blend(key)] == [b"b", b"c"]
     with pytest.raises(UnavailableError, match="declined"):

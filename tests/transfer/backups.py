@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from faults.workload import Workload
 from fedkin.client.transfer.backup_file import read_backup, write_backup
-from fedkin.ledger.state import Client, Model
+from fedkin.ledger.state import ClientRow, Model
 from fedkin.protocol.transfer import PageRows, UploadBatch
 
 WORKLOAD = Workload(2000)
@@ -35,7 +35,7 @@ def rewrite_backup(path, new_path, change_frame):
 
 def change_rows(field, change_row):
     """Return a `change_frame` that calls `change_row` with the index and the value of each row of `field`."""
-    row_type = {"clients": Client, "models": Model}[field]
+    row_type = {"clients": ClientRow, "models": Model}[field]
 
     def change_frame(frame):
         if not isinstance(frame, PageRows):

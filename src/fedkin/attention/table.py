@@ -4,24 +4,36 @@ import ctypes
 import mmap
 import sys
 import threading
-from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
+import numba
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.kernels import Float32Array, Indexes, compile_kernel, compile_short_kernel
-from fedkin.attention.profiles import PROFILE_DTYPE, PROFILE_SIZE, Profiles, upgrade_profile
+from fedkin.attention.profiles import PROFILE_DTYPE, PROFILE_SIZE, PROFILE_VERSION, Profiles, upgrade_profile
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, is_saturated
+from fedkin.compiled.vectors import convert_to_pointer
 
 CODE_SIZE = 32
 CODE_BLOCK_SIZE = 64
 RECENT_UPLOAD_COUNT = 512
+UPLOAD_SIZE = 120
+"""The size of the caller's description of the upload that a profile belongs to."""
+NO_UPLOAD = bytes(UPLOAD_SIZE)
+EMPTY_PROFILE = PROFILE_VERSION.to_bytes(2, "little").ljust(PROFILE_SIZE, b"\0")
+WRITE_LOCK = threading.RLock()
+"""Covers the writes and short reads of all tables, so that one compiled call can write to any of them."""
 _GROWTH_ROW_COUNT = 512
 
 _TOTALS_DTYPE = np.dtype([("latest_ordinal", "<i8"), ("row_count", "<i8"), ("eligible_count", "<i8")])
+
+_UPLOAD_DTYPE = np.dtype([("words", "<i8", UPLOAD_SIZE // 8)])
+_ARRAY_NAMES = ("rows", "ordinals", "is_eligible", "codes", "recent_uploads", "totals", "uploads")
+_HEADER_DTYPE = np.dtype([(name, "<i8") for name in ("writable_count", *_ARRAY_NAMES)])
+"""The number of rows that `try_store_profile` may write, and the addresses of the arrays."""
 
 
 class TableArrays(NamedTuple):
@@ -38,18 +50,18 @@ class TableArrays(NamedTuple):
 
 
 class _Write(NamedTuple):
-    client_indexes: list[int]
-    profiles: list[bytes]
-    """Valid profiles of the current version. Empty if the write removes the clients."""
-    clients_and_ordinals: Indexes | None = None
-    uploads: Sequence[Any] = ()
+    profile: bytes
+    """A valid profile of the current version, or empty to change only the eligibility."""
+    ordinal: int
+    upload: bytes
+    is_included: bool
 
 
 class ProfileTable:
     """One row per client. The content depends only on each client's last write.
 
-    A reader holds the table with `lock_arrays`, and may then release the GIL. A writer never waits: while
-    the table is held, its write is queued. So a reader sees every write that returned before it began,
+    A reader holds the table with `lock_arrays`, and may then release the GIL. A writer never waits for it:
+    while the table is held, its write is queued. So a reader sees every write that returned before it began,
     and no part of a later one.
     """
 
@@ -64,97 +76,113 @@ class ProfileTable:
         )
         self.suffixes: dict[int, bytes] = {}
         """State of the `fedaghn` rule, which follows the row in a profile's bytes."""
-        self.uploads: dict[int, Any] = {}
-        """The caller's handle for the upload that each row describes."""
-        self._lock = threading.Lock()
-        self._growth_lock = threading.Lock()
-        self._queued_writes: deque[_Write] = deque()
-        self._reserve_row(0)
+        self.uploads = np.zeros(0, _UPLOAD_DTYPE)
+        self._header = np.zeros(_HEADER_DTYPE.itemsize // 8, np.int64)
+        self.header_address = self._header.ctypes.data
+        self._row_bytes = memoryview(b"")
+        self._reader_lock = threading.Lock()
+        self._is_held = False
+        self._queued_writes: dict[int, _Write] = {}
 
     def set_profiles(
-        self,
-        client_indexes: Sequence[int],
-        profiles: Sequence[bytes],
-        ordinals: Sequence[int],
-        uploads: Sequence[Any],
+        self, client_indexes: Sequence[int], profiles: Sequence[bytes], ordinals: Sequence[int]
     ) -> None:
         """Raise `ValueError`, and store nothing, if one of the profiles is invalid."""
-        if not len(client_indexes) == len(profiles) == len(ordinals) == len(uploads):
+        if not len(client_indexes) == len(profiles) == len(ordinals):
             raise ValueError(
-                f"got {len(client_indexes)} client indexes, {len(profiles)} profiles, {len(ordinals)} "
-                f"ordinals and {len(uploads)} uploads; expected equal counts"
+                f"got {len(client_indexes)} client indexes, {len(profiles)} profiles and {len(ordinals)} "
+                "ordinals; expected equal counts"
             )
         if min(client_indexes, default=0) < 0:  # The kernels check no bounds.
             raise ValueError(f"client indexes must not be negative, got {min(client_indexes)}")
-        if profiles:
-            upgraded = list(map(upgrade_profile, client_indexes, profiles))
-            clients_and_ordinals = np.array([client_indexes, ordinals], np.int64)
-            self._queued_writes.append(_Write(list(client_indexes), upgraded, clients_and_ordinals, uploads))
-            self._flush_unless_locked()
+        upgraded = list(map(upgrade_profile, client_indexes, profiles))
+        with WRITE_LOCK:
+            for client_index, profile, ordinal in zip(client_indexes, upgraded, ordinals, strict=True):
+                self.store_profile(int(client_index), profile, int(ordinal), NO_UPLOAD, True)
 
-    def remove_client(self, client_index: int) -> None:
-        self._queued_writes.append(_Write([client_index], []))
-        self._flush_unless_locked()
+    def store_profile(
+        self, client_index: int, profile: bytes, ordinal: int, upload: bytes, is_included: bool
+    ) -> None:
+        """`profile` must be valid in the current version, and `upload` must have `UPLOAD_SIZE` bytes."""
+        assert client_index >= 0 and len(profile) >= PROFILE_SIZE and len(upload) == UPLOAD_SIZE
+        with WRITE_LOCK:
+            if self._is_held:
+                self._queued_writes[client_index] = _Write(profile, ordinal, upload, is_included)
+                return
+            self._reserve_row(client_index)
+            _store_bytes(self.header_address, client_index, profile, ordinal, upload, is_included)
+            if self.suffixes or len(profile) > PROFILE_SIZE:
+                self.suffixes.pop(client_index, None)
+                if suffix := profile[PROFILE_SIZE:]:
+                    self.suffixes[client_index] = suffix
+                self._update_writable_count()
+
+    def set_inclusion(self, client_index: int, is_included: bool) -> None:
+        """Exclude a client from all selections until its next profile, or undo that."""
+        with WRITE_LOCK:
+            if self._is_held:
+                write = self._queued_writes.get(client_index, _Write(b"", 0, NO_UPLOAD, False))
+                self._queued_writes[client_index] = write._replace(is_included=is_included)
+            elif client_index < len(self.uploads):
+                _update_eligibility(self.header_address, int(client_index), is_included)
+
+    def erase_client(self, client_index: int) -> None:
+        """Other clients' profiles may still link to the row, so it gets an empty profile."""
+        self.store_profile(client_index, EMPTY_PROFILE, 0, NO_UPLOAD, False)
 
     @contextmanager
     def lock_arrays(self, max_client_index: int) -> Iterator[TableArrays]:
         """Wait for any other reader, and yield arrays that have a row for `max_client_index`."""
-        try:
-            with self._lock:
-                self._flush_writes()
+        with self._reader_lock:
+            with WRITE_LOCK:
                 self._reserve_row(max_client_index)
+                self._is_held = True
+                self._update_writable_count()
+            try:
                 yield self.arrays
-        finally:
-            self._flush_unless_locked()
+            finally:
+                self._release_arrays()
+
+    def get_profile(self, client_index: int) -> bytes:
+        """Return the latest profile, or zeros, without waiting for a reader."""
+        with WRITE_LOCK:
+            if (write := self._queued_writes.get(client_index)) and write.profile:
+                return write.profile
+            row = bytes(self._row_bytes[client_index * PROFILE_SIZE : (client_index + 1) * PROFILE_SIZE])
+            return (row or bytes(PROFILE_SIZE)) + self.suffixes.get(client_index, b"")
 
     def get_sketches(self, client_indexes: Sequence[int]) -> Float32Array:
-        """Return the latest sketch of each client without waiting for a reader."""
-        writes = self._queued_writes.copy()
-        with self._growth_lock:
-            sketches = _copy_sketches(self.arrays.rows, np.array(client_indexes, np.int64))
-        for write in writes:
-            for client_index, profile in zip(write.client_indexes, write.profiles, strict=False):
-                sketch = np.frombuffer(profile, PROFILE_DTYPE, 1)["sketch"]
-                sketches[np.equal(client_indexes, client_index)] = sketch
-        return sketches
+        data = b"".join([self.get_profile(client_index)[:PROFILE_SIZE] for client_index in client_indexes])
+        return np.frombuffer(data, PROFILE_DTYPE)["sketch"].astype(np.float32)
 
-    def _flush_unless_locked(self) -> None:
-        if self._queued_writes and self._lock.acquire(blocking=False):
-            try:
-                self._flush_writes()
-            finally:
-                self._lock.release()
+    def _release_arrays(self) -> None:
+        with WRITE_LOCK:
+            self._is_held = False
+            self._update_writable_count()
+            writes, self._queued_writes = self._queued_writes, {}
+            for client_index, write in writes.items():
+                if write.profile:
+                    self.store_profile(client_index, *write)
+                else:
+                    self.set_inclusion(client_index, write.is_included)
 
-    def _flush_writes(self) -> None:
-        while self._queued_writes:
-            client_indexes, profiles, clients_and_ordinals, uploads = self._queued_writes[0]
-            if clients_and_ordinals is not None:
-                self._reserve_row(max(client_indexes))
-                for client_index, profile in zip(client_indexes, profiles, strict=True):
-                    self.suffixes[client_index] = profile[PROFILE_SIZE:]
-                self.uploads.update(zip(client_indexes, uploads, strict=True))
-                data = b"".join([profile[:PROFILE_SIZE] for profile in profiles])
-                _store_rows(*self.arrays, data, clients_and_ordinals)
-            else:
-                self._remove_row(client_indexes[0])
-            self._queued_writes.popleft()  # Not earlier, since `get_sketches` must find the write.
-
-    def _remove_row(self, client_index: int) -> None:
-        if client_index < len(self.arrays.rows) and self.arrays.is_eligible[client_index]:
-            self.arrays.is_eligible[client_index] = False
-            self.arrays.totals["eligible_count"] -= 1
+    def _update_writable_count(self) -> None:
+        self._header[0] = 0 if self._is_held or self.suffixes else len(self.uploads)
 
     def _reserve_row(self, client_index: int) -> None:
-        if client_index < len(self.arrays.rows):
+        """The arrays move, so no view of them may be used without holding the table or `WRITE_LOCK`."""
+        if client_index < len(self.uploads):
             return
-        # No view of these arrays is used without the lock or the GIL.
         capacity = (client_index // _GROWTH_ROW_COUNT + 1) * _GROWTH_ROW_COUNT
         rows, ordinals, is_eligible, codes, *_ = self.arrays
-        _grow_array(codes, capacity // CODE_BLOCK_SIZE)
-        _grow_array(ordinals, capacity)
-        _grow_array(is_eligible, capacity)
-        with self._growth_lock:  # `get_sketches` must not see the new rows before they are zeros.
-            _grow_array(rows, capacity)
+        try:
+            _grow_array(codes, capacity // CODE_BLOCK_SIZE)
+            for array in (ordinals, is_eligible, rows, self.uploads):
+                _grow_array(array, capacity)
+        finally:  # After a `MemoryError`, some of the arrays have moved.
+            self._row_bytes = rows.view(np.uint8).data
+            self._header[1:] = [array.ctypes.data for array in (*self.arrays, self.uploads)]
+        self._update_writable_count()
 
 
 def _grow_array(array: NDArray[Any], length: int) -> None:
@@ -189,43 +217,72 @@ def fold_sketch(sketch: Sketch) -> Float32Array:
     return code
 
 
+@numba.njit(inline="always")
+def view_array(address: int, count: int, dtype: Any) -> Any:
+    return numba.carray(convert_to_pointer(np.intp(address)), count, dtype)  # type: ignore[attr-defined]
+
+
 @compile_short_kernel
-def _store_rows(
-    rows: Profiles,
-    ordinals: Indexes,
-    is_eligible: NDArray[np.bool_],
-    codes: Float32Array,
-    recent_uploads: Indexes,
-    totals: NDArray[np.void],
-    data: bytes,
-    clients_and_ordinals: Indexes,
+def try_store_profile(
+    header_address: int,
+    client_index: int,
+    profile_address: int,
+    ordinal: int,
+    upload_address: int,
+    is_included: bool,
+) -> bool:
+    """The caller holds `WRITE_LOCK`. If this returns False, it must call `ProfileTable.store_profile`."""
+    if client_index >= view_array(header_address, 1, _HEADER_DTYPE)[0]["writable_count"]:
+        return False
+    _store_row(header_address, client_index, profile_address, ordinal, upload_address, is_included)
+    return True
+
+
+@compile_short_kernel
+def _store_bytes(
+    header_address: int, client_index: int, profile: bytes, ordinal: int, upload: bytes, is_included: bool
 ) -> None:
-    profiles, total = np.frombuffer(data, PROFILE_DTYPE), totals[0]
-    for position in range(len(profiles)):
-        client_index, ordinal = clients_and_ordinals[0, position], clients_and_ordinals[1, position]
-        rows[client_index] = profiles[position]
-        sketch = profiles[position]["sketch"]
-        code = fold_sketch(sketch)
-        for index in range(CODE_SIZE):
-            codes[client_index // CODE_BLOCK_SIZE, index, client_index % CODE_BLOCK_SIZE] = code[index]
-        ordinals[client_index] = ordinal
-        total["eligible_count"] -= is_eligible[client_index]
-        is_eligible[client_index] = not is_saturated(sketch)
-        total["eligible_count"] += is_eligible[client_index]
-        total["latest_ordinal"] = max(total["latest_ordinal"], ordinal)
-        total["row_count"] = max(total["row_count"], client_index + 1)
-        recent = recent_uploads[ordinal % RECENT_UPLOAD_COUNT]
-        if ordinal >= recent[0]:
-            recent[0], recent[1] = ordinal, client_index
+    profile_address: Any = np.intp(np.frombuffer(profile, np.uint8).ctypes.data)
+    upload_address: Any = np.intp(np.frombuffer(upload, np.uint8).ctypes.data)
+    _store_row(header_address, client_index, profile_address, ordinal, upload_address, is_included)
 
 
 @compile_short_kernel
-def _copy_sketches(rows: Profiles, client_indexes: Indexes) -> Float32Array:
-    """Holds the GIL, unlike NumPy's indexing, so that no writer can move `rows` meanwhile."""
-    sketches = np.zeros((len(client_indexes), SKETCH_SIZE), np.float32)
-    for position, client_index in enumerate(client_indexes):
-        if client_index < len(rows):
-            sketch = rows[client_index]["sketch"]
-            for index in range(SKETCH_SIZE):
-                sketches[position, index] = sketch[index]
-    return sketches
+def _store_row(
+    header_address: int,
+    client_index: int,
+    profile_address: int,
+    ordinal: int,
+    upload_address: int,
+    is_included: bool,
+) -> None:
+    header, count = view_array(header_address, 1, _HEADER_DTYPE)[0], client_index + 1
+    rows, total = (
+        view_array(header["rows"], count, PROFILE_DTYPE),
+        view_array(header["totals"], 1, _TOTALS_DTYPE)[0],
+    )
+    rows[client_index] = view_array(profile_address, 1, PROFILE_DTYPE)[0]
+    uploads = view_array(header["uploads"], count, _UPLOAD_DTYPE)
+    uploads[client_index] = view_array(upload_address, 1, _UPLOAD_DTYPE)[0]
+    view_array(header["ordinals"], count, np.int64)[client_index] = ordinal
+    code, (block, column) = fold_sketch(rows[client_index]["sketch"]), divmod(client_index, CODE_BLOCK_SIZE)
+    codes = view_array(header["codes"], (block + 1) * CODE_SIZE * CODE_BLOCK_SIZE, np.float32)
+    for index in range(CODE_SIZE):
+        codes[(block * CODE_SIZE + index) * CODE_BLOCK_SIZE + column] = code[index]
+    _update_eligibility(header_address, client_index, is_included)
+    total["latest_ordinal"] = max(total["latest_ordinal"], ordinal)
+    total["row_count"] = max(total["row_count"], count)
+    recent = view_array(header["recent_uploads"] + ordinal % RECENT_UPLOAD_COUNT * 16, 2, np.int64)
+    if ordinal >= recent[0]:
+        recent[0], recent[1] = ordinal, client_index
+
+
+@compile_short_kernel
+def _update_eligibility(header_address: int, client_index: int, is_included: bool) -> None:
+    header, count = view_array(header_address, 1, _HEADER_DTYPE)[0], client_index + 1
+    row = view_array(header["rows"], count, PROFILE_DTYPE)[client_index]
+    is_eligible = view_array(header["is_eligible"], count, np.bool_)
+    total = view_array(header["totals"], 1, _TOTALS_DTYPE)[0]
+    total["eligible_count"] -= is_eligible[client_index]
+    is_eligible[client_index] = is_included and row["version"] != 0 and not is_saturated(row["sketch"])
+    total["eligible_count"] += is_eligible[client_index]

@@ -37,12 +37,14 @@ class RecentDigests:
             cluster.digest = _compute_state_digest(state)
         if entry.format_version >= _FIRST_FORMAT_VERSION:
             results = [
-                (
+                (applied.upload_rows, applied.model_rows)
+                if applied
+                else (
                     verdict is Verdict.APPLIED,
                     upload and (upload.upload_id, upload.round_id, upload.ordinal),
                     model and model.version,
                 )
-                for verdict, upload, model, *_ in outcomes
+                for verdict, upload, model, applied, *_ in outcomes
             ]
             counters = (cluster.position, cluster.last_upload_id, cluster.attempt_horizon)
             data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results))

@@ -1,14 +1,23 @@
 """What applying a record yields: a verdict for its sender, and changes for the next checkpoint."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from typing import NamedTuple
 
-from fedkin.ledger.state import Client, Federation, Model, Upload
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.ledger.packing import unpack_upload
+from fedkin.ledger.rows import MODEL_ROW_DTYPE, UPLOAD_ROW_DTYPE, ModelRows, UploadRows, create_models
+from fedkin.ledger.state import Client, Federation, LedgerState, Model, Upload
 
 
 class Verdict(Enum):
-    """Every verdict but APPLIED is final: a replay of the record changes nothing either."""
+    """Every verdict but APPLIED is final: a replay of the record changes nothing either.
+
+    `fedkin.ledger.rules.round_kernel` names a verdict by its index.
+    """
 
     APPLIED = "applied"
     DUPLICATE = "the record was applied before"
@@ -23,11 +32,22 @@ class Verdict(Enum):
     INVALID = "the record has a value that no node could apply"
 
 
+class AppliedRound(NamedTuple):
+    """What a round has added, as the bytes of arrays. They do not change."""
+
+    results: bytearray
+    """One byte for each row of the record. See `fedkin.ledger.rules.round_kernel`."""
+    upload_rows: bytearray
+    model_rows: bytearray
+    neighbor_upload_ids: bytearray
+    weights: bytearray
+
+
 class Outcome(NamedTuple):
     verdict: Verdict
     upload: Upload | None = None
     model: Model | None = None
-    displaced_upload: Upload | None = None
+    applied_round: AppliedRound | None = None
     needs_reset: bool = False
     """Whether the record changed so much that data derived from the state must be rebuilt."""
     ends_access: bool = False
@@ -38,6 +58,8 @@ class Outcome(NamedTuple):
 class Changes:
     """What has changed since the last checkpoint."""
 
+    rounds: list[AppliedRound] = field(default_factory=list)
+    """Their uploads, models and clients are not in the other fields."""
     federation_names: set[str] = field(default_factory=set)
     clients: dict[tuple[str, int], Client] = field(default_factory=dict)
     uploads: dict[int, Upload] = field(default_factory=dict)
@@ -59,6 +81,7 @@ class Changes:
     def merge_later(self, later: "Changes") -> None:
         for name in later.imported_names:
             self.start_import(name)
+        self.rounds += later.rounds
         self.federation_names |= later.federation_names
         self.clients |= later.clients
         self.uploads |= later.uploads
@@ -69,3 +92,94 @@ class Changes:
     def mark_client_changed(self, federation: Federation, client: Client, position: int) -> None:
         client.changed_round_id = federation.get_round_id(position)
         self.clients[federation.name, client.index] = client
+
+    def count_uploads(self) -> int:
+        return (
+            len(self.uploads)
+            + sum(len(each.upload_rows) for each in self.rounds) // UPLOAD_ROW_DTYPE.itemsize
+        )
+
+    def get_upload_rows(self) -> UploadRows:
+        """Return the uploads of `rounds`."""
+        return np.frombuffer(b"".join([each.upload_rows for each in self.rounds]), UPLOAD_ROW_DTYPE)
+
+    def get_model_rows(self) -> ModelRows:
+        """Return the models of `rounds`."""
+        rounds = self.rounds.copy()
+        return ModelRows(
+            np.frombuffer(b"".join([each.model_rows for each in rounds]), MODEL_ROW_DTYPE),
+            np.frombuffer(b"".join([each.neighbor_upload_ids for each in rounds]), np.int64),
+            np.frombuffer(b"".join([each.weights for each in rounds]), np.float64),
+        )
+
+    def list_uploads(self, state: LedgerState) -> list[Upload]:
+        """Return all uploads in the order of their ids. Those of deleted federations may be missing."""
+        uploads = [*convert_uploads(state, self.get_upload_rows()), *self.uploads.copy().values()]
+        return sorted(uploads, key=lambda upload: upload.upload_id)
+
+    def list_models(self, state: LedgerState) -> list[Model]:
+        """Return all models in the order of their positions. Those of deleted federations may be missing."""
+        models = [*_convert_models(state, self.get_model_rows()), *self.models]
+        return sorted(models, key=lambda model: model.round_id)
+
+    def find_uploads(self, state: LedgerState, upload_ids: Sequence[int]) -> list[Upload]:
+        rows = self.get_upload_rows()
+        uploads = convert_uploads(state, rows[np.isin(rows["upload_id"], upload_ids)])
+        return [*uploads, *filter(None, map(self.uploads.get, upload_ids))]
+
+    def list_client_uploads(self, state: LedgerState, federation: str, client_id: str) -> list[Upload]:
+        rows, key = self.get_upload_rows(), (federation, client_id)
+        uploads = convert_uploads(state, rows[_match_client(state, rows, *key)])
+        return uploads + [
+            each for each in self.uploads.copy().values() if (each.federation, each.client_id) == key
+        ]
+
+    def list_client_models(self, state: LedgerState, federation: str, client_id: str) -> list[Model]:
+        batch, key = self.get_model_rows(), (federation, client_id)
+        models = _convert_models(state, batch.select_rows(_match_client(state, batch.rows, *key)))
+        return models + [each for each in self.models.copy() if (each.federation, each.client_id) == key]
+
+    def list_clients(self, state: LedgerState) -> list[Client]:
+        """Return each changed client of an existing federation once."""
+        keys = {(client.table.federation_id, client.index) for client in self.clients.values()}
+        models = np.frombuffer(b"".join([each.model_rows for each in self.rounds]), MODEL_ROW_DTYPE)
+        for rows in (self.get_upload_rows(), models):
+            keys.update(zip(rows["federation_id"].tolist(), rows["client_index"].tolist(), strict=True))
+        return [client for client in _find_clients(state, sorted(keys)) if client]
+
+
+def _find_clients(state: LedgerState, keys: list[tuple[int, int]]) -> list[Client | None]:
+    """Each key is a federation id and a client index."""
+    return [
+        federation.clients_by_index[index]
+        if (federation := state.federations_by_id.get(federation_id))
+        else None
+        for federation_id, index in keys
+    ]
+
+
+def _match_client(state: LedgerState, rows: NDArray[np.void], name: str, client_id: str) -> NDArray[np.int64]:
+    federation = state.federations.get(name)
+    if not federation or not (client := federation.clients.get(client_id)):
+        return np.zeros(0, np.int64)
+    return np.flatnonzero(
+        (rows["client_index"] == client.index) & (rows["federation_id"] == federation.federation_id)
+    )
+
+
+def convert_uploads(state: LedgerState, rows: UploadRows) -> list[Upload]:
+    clients = _find_clients(state, rows[["federation_id", "client_index"]].tolist())
+    return [
+        unpack_upload(values, client.table.federation, client.client_id)
+        for values, client in zip(rows.tolist(), clients, strict=True)
+        if client
+    ]
+
+
+def _convert_models(state: LedgerState, batch: ModelRows) -> list[Model]:
+    found = _find_clients(state, batch.rows[["federation_id", "client_index"]].tolist())
+    if len(clients := [client for client in found if client]) < len(found):
+        batch = batch.select_rows(np.array([client is not None for client in found]))
+    return create_models(
+        batch, [each.table.federation for each in clients], [each.client_id for each in clients]
+    )

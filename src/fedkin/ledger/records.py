@@ -65,8 +65,27 @@ class BlendBasis(msgspec.Struct, frozen=True, array_like=True, gc=False):
     neighbor_sequences: list[int]
 
 
+class RoundRecord(_Record, frozen=True):
+    """The uploads of one round, of any federations, with their models. The rows apply in order."""
+
+    placements: list[tuple[int, dict[int, int], int]]
+    """For each layout: its tag, the incarnation of each holder by node index, and the parity count."""
+    received_at_s: float
+    """Unix time on the coordinator. It is displayed, and decides nothing."""
+    rows: bytes
+    """An array of `ROUND_ROW_DTYPE`."""
+    neighbors: bytes
+    """An array of `ROUND_NEIGHBOR_DTYPE`, with `neighbor_count` elements for each row that has a model."""
+    weights: bytes
+    """Little-endian float64: for each row that has a model, the self weight and those of the neighbors."""
+    profiles: bytes
+    """One profile of the current version for each row, without its suffix."""
+    profile_suffixes: dict[int, bytes] = {}
+    """By row index. Only the `fedaghn` rule has them."""
+
+
 class UploadRecord(_Record, frozen=True):
-    """An upload whose fragments are synced, with the model of the same sync if there is one."""
+    """One upload of an import, or of an entry up to version 6. Its fragments are synced."""
 
     federation: str
     client_id: str
@@ -412,7 +431,8 @@ class LevelRecord(_Record, frozen=True):
 
 
 Record: TypeAlias = (
-    UploadRecord
+    RoundRecord
+    | UploadRecord
     | ModelRecord
     | InitialChunkRecord
     | FederationRecord
@@ -467,7 +487,7 @@ def encode_record(record: Record) -> bytes:
     """Raises `InvalidRequestError` for a record that no node could decode once it is committed."""
     try:
         data = msgspec.msgpack.encode(record)
-        if not isinstance(record, UploadRecord | ModelRecord):  # Their fields have no constraints.
+        if not isinstance(record, RoundRecord | ModelRecord):  # Their fields have no constraints.
             _RECORD_DECODER.decode(data)
     except (OverflowError, UnicodeError, msgspec.DecodeError) as error:
         raise InvalidRequestError(f"{type(record).__name__} is invalid: {error}") from error

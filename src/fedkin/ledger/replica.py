@@ -88,7 +88,7 @@ class Replica:
             try:
                 await asyncio.to_thread(self.database.write_checkpoint, checkpoint)
             except sqlite3.OperationalError as error:
-                if not is_disk_full(error) or len(self._unsynced.uploads) > MAX_UNSYNCED_UPLOADS:
+                if not is_disk_full(error) or self._unsynced.count_uploads() > MAX_UNSYNCED_UPLOADS:
                     raise
                 _logger.warning("checkpoint_failed", cause=str(error))
                 return False
@@ -127,10 +127,9 @@ class Replica:
         """Return None if the receipt of this used sequence is deleted. Raises `HistoryIncompleteError`."""
         if client.upload and client.upload.sequence == sequence:
             return client.upload
-        key = (sequence, client.client_id, federation)
         for changes in (self.machine.changes, self._unsynced):
-            for upload in list(changes.uploads.values()):
-                if (upload.sequence, upload.client_id, upload.federation) == key:
+            for upload in changes.list_client_uploads(self.state, federation, client.client_id):
+                if upload.sequence == sequence:
                     return upload
         if not (stored_upload := self.database.history.find_upload(federation, client.client_id, sequence)):
             self.check_absence()
@@ -138,7 +137,8 @@ class Replica:
 
     def find_skipping_upload(self, federation: str, client_id: str, sequence: int) -> Upload | None:
         """Return an upload of the client that was applied while the lower `sequence` was unused."""
-        uploads = [*self.machine.changes.uploads.values(), *self._unsynced.uploads.values()]
+        uploads = self.machine.changes.list_client_uploads(self.state, federation, client_id)
+        uploads += self._unsynced.list_client_uploads(self.state, federation, client_id)
         uploads += filter(None, [self.database.history.find_next_upload(federation, client_id, sequence)])
         return max(
             (
@@ -156,11 +156,10 @@ class Replica:
 
         A retained upload is never in the history gap. With their `federation` the search is faster.
         """
-        recent, unsynced = self.machine.changes.uploads, self._unsynced.uploads
         uploads = {
-            upload_id: upload
-            for upload_id in upload_ids
-            if (upload := recent.get(upload_id) or unsynced.get(upload_id))
+            upload.upload_id: upload
+            for changes in (self.machine.changes, self._unsynced)
+            for upload in changes.find_uploads(self.state, upload_ids)
         }
         if other_ids := [upload_id for upload_id in upload_ids if upload_id not in uploads]:
             uploads |= {
@@ -212,8 +211,8 @@ class Replica:
         models = {
             model.version: model
             for model in (
-                *self.machine.changes.models,
-                *self._unsynced.models,
+                *self.machine.changes.list_client_models(self.state, federation, client.client_id),
+                *self._unsynced.list_client_models(self.state, federation, client.client_id),
                 *self.database.history.list_models(federation, client.client_id, max_version, limit),
                 client.model,
             )

@@ -1,4 +1,6 @@
-"""The fields of an upload and of a model as array rows. `Upload` and `Model` describe them."""
+"""The layouts of the ledger's arrays. `Upload`, `Model` and `ClientRow` describe most of the fields."""
+
+import struct
 
 import numpy as np
 
@@ -34,3 +36,96 @@ MODEL_ROW_DTYPE = np.dtype(
         ("node_index", "<i2"),  # -1 for None.
     ]
 )
+CLIENT_DTYPE = np.dtype(
+    [
+        ("has_token", "<i8"),
+        ("erased_sequence", "<i8"),
+        ("credential_generation", "<i8"),
+        ("last_sequence", "<i8"),  # The highest used one, or 0.
+        ("has_open_restore_mark", "<i8"),  # Whether it has a `RestoreMark` without `next_sequence`.
+        ("base_version", "<i8"),
+        ("has_erased_input", "<i8"),
+        ("changed_round_id", "<i8"),
+        ("has_profile", "<i8"),
+        ("last_ordinal", "<i8"),  # Of the upload that was applied last, which need not be `upload`.
+        ("self_weight", "<f8"),
+        ("upload", UPLOAD_ROW_DTYPE),  # This and `model` are absent if their `federation_id` is 0.
+        ("model", MODEL_ROW_DTYPE),
+    ]
+)
+
+MAX_NEIGHBOR_COUNT = 256
+GROUP_SIZE = 32
+NEIGHBOR_GROUP_DTYPE = np.dtype([("upload_ids", "<i8", GROUP_SIZE), ("weights", "<f8", GROUP_SIZE)])
+"""Consecutive neighbors of a client's current model."""
+TABLE_HEADER_DTYPE = np.dtype(
+    [
+        ("client_count", "<i8"),
+        ("upload_count", "<i8"),
+        ("latest_count", "<i8"),
+        ("clients_address", "<i8"),
+        ("profile_header_address", "<i8"),
+        ("group_count", "<i8"),
+        ("group_addresses", "<i8", MAX_NEIGHBOR_COUNT // GROUP_SIZE),
+    ]
+)
+DIRECTORY_DTYPE = np.dtype(
+    [
+        ("federation_id", "<i8"),
+        ("header_address", "<i8"),
+        ("pinned_ids_address", "<i8"),
+        ("pinned_id_count", "<i8"),
+        ("erased_ids_address", "<i8"),
+        ("erased_id_count", "<i8"),
+        # The fields of `DirectoryEntry`.
+        ("first_attempt_position", "<i8"),
+        ("round_offset", "<i8"),
+        ("settings_generation", "<i8"),
+        ("upload_horizon", "<i8"),
+        ("scan_horizon", "<i8"),
+        ("expired_at_s", "<f8"),
+        ("expiry_interval_s", "<f8"),
+        ("paused_until_s", "<f8"),
+    ]
+)
+
+ROUND_ROW_DTYPE = np.dtype(
+    [
+        ("federation_id", "<i8"),
+        ("credential_generation", "<i8"),
+        ("sequence", "<i8"),
+        ("settings_generation", "<i8"),  # At the choice of the neighbors. See `BlendBasis`.
+        ("digest", "V32"),
+        ("attempt_id", "V16"),
+        ("model_digest", "V32"),
+        ("client_index", "<i4"),
+        ("neighbor_count", "<i4"),  # `NO_MODEL` for an upload without a model.
+    ]
+)
+NO_MODEL = -1
+ROUND_NEIGHBOR_DTYPE = np.dtype([("upload_id", "<i8"), ("sequence", "<i8"), ("client_index", "<i4")])
+
+
+def create_kernel_dtype(dtype: np.dtype[np.void]) -> np.dtype[np.void]:
+    """Return the same layout with arrays of bytes for the raw fields, which Numba does not support."""
+    fields = [(name, dtype[name]) for name in dtype.names or ()]
+    return np.dtype(
+        [
+            (name, create_kernel_dtype(each) if each.names else ("u1", each.itemsize))
+            if each.kind == "V"
+            else (name, each)
+            for name, each in fields
+        ]
+    )
+
+
+def create_struct(dtype: np.dtype[np.void], names: tuple[str, ...] = ()) -> struct.Struct:
+    """Return the same layout for single rows, which `struct` converts several times faster than NumPy.
+
+    With `names`, all other fields are padding.
+    """
+    codes, text = {"i8": "q", "f8": "d", "i4": "i", "u4": "I", "i2": "h", "u2": "H"}, "<"
+    for name in dtype.names or ():
+        size = dtype[name].itemsize
+        text += f"{size}x" if names and name not in names else codes.get(dtype[name].str[1:], f"{size}s")
+    return struct.Struct(text)

@@ -6,15 +6,14 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.ledger.records import Blend
+from fedkin.ledger.packing import NO_ATTEMPT_ID as NO_ATTEMPT_ID
+from fedkin.ledger.packing import pack_model, pack_upload, unpack_model, unpack_upload
 from fedkin.ledger.row_types import MODEL_ROW_DTYPE as MODEL_ROW_DTYPE
 from fedkin.ledger.row_types import UPLOAD_ROW_DTYPE as UPLOAD_ROW_DTYPE
 from fedkin.ledger.state import Model, Upload
 
 UploadRows: TypeAlias = NDArray[np.void]
 """An array of `UPLOAD_ROW_DTYPE`."""
-NO_ATTEMPT_ID = bytes(16)
-"""In the row of an upload that was imported after its bytes had expired."""
 
 
 class ModelRows(NamedTuple):
@@ -55,75 +54,20 @@ def concatenate_model_rows(batches: Sequence[ModelRows]) -> ModelRows:
 def create_upload_rows(
     uploads: Sequence[Upload], federation_ids: Sequence[int], client_indexes: Sequence[int]
 ) -> UploadRows:
-    return np.array(
-        [
-            (
-                upload.upload_id,
-                federation_id,
-                upload.sequence,
-                upload.round_id,
-                upload.ordinal,
-                upload.received_at_s,
-                upload.gap_start,
-                bytes.fromhex(upload.digest),
-                upload.attempt_id or NO_ATTEMPT_ID,
-                client_index,
-                upload.holder_mask,
-                upload.target_mask,
-                upload.parity_count,
-                upload.data_fragment_count,
-            )
-            for upload, federation_id, client_index in zip(
-                uploads, federation_ids, client_indexes, strict=True
-            )
-        ],
-        UPLOAD_ROW_DTYPE,
-    )
+    data = bytearray().join(map(pack_upload, uploads, federation_ids, client_indexes))
+    return np.frombuffer(data, UPLOAD_ROW_DTYPE, len(uploads))
 
 
 def create_upload(row: Any, federation: str, client_id: str) -> Upload:
-    upload_id, _, sequence, round_id, ordinal, received_at_s, gap_start, digest, attempt_id, *rest = (
-        row.item()
-    )
-    _, holder_mask, target_mask, parity_count, data_fragment_count = rest
-    return Upload(
-        upload_id,
-        federation,
-        client_id,
-        sequence,
-        round_id,
-        digest.hex(),
-        b"" if attempt_id == NO_ATTEMPT_ID else attempt_id,
-        data_fragment_count,
-        ordinal,
-        received_at_s,
-        target_mask,
-        parity_count,
-        holder_mask,
-        gap_start,
-    )
+    return unpack_upload(row.item(), federation, client_id)
 
 
 def create_model_rows(
     models: Sequence[Model], federation_ids: Sequence[int], client_indexes: Sequence[int]
 ) -> ModelRows:
-    rows = [
-        (
-            federation_id,
-            model.version,
-            model.round_id,
-            model.own_upload_id,
-            model.time_ms,
-            model.blend.omitted_weight,
-            bytes.fromhex(model.blend.digest),
-            client_index,
-            len(model.blend.neighbor_upload_ids) // 8,
-            -1 if model.blend.node_index is None else model.blend.node_index,
-        )
-        for model, federation_id, client_index in zip(models, federation_ids, client_indexes, strict=True)
-    ]
+    data = bytearray().join(map(pack_model, models, federation_ids, client_indexes))
     return ModelRows(
-        np.array(rows, MODEL_ROW_DTYPE),
+        np.frombuffer(data, MODEL_ROW_DTYPE, len(models)),
         np.frombuffer(b"".join(model.blend.neighbor_upload_ids for model in models), np.int64),
         np.frombuffer(b"".join(model.blend.weights for model in models), np.float64),
     )
@@ -132,11 +76,7 @@ def create_model_rows(
 def create_model(
     row: Any, neighbor_upload_ids: bytes, weights: bytes, federation: str, client_id: str
 ) -> Model:
-    _, version, round_id, own_upload_id, time_ms, omitted_weight, digest, _, _, node_index = row.item()
-    blend = Blend(
-        digest.hex(), neighbor_upload_ids, weights, omitted_weight, None if node_index < 0 else node_index
-    )
-    return Model(federation, client_id, version, round_id, own_upload_id, blend, time_ms)
+    return unpack_model(row.item(), neighbor_upload_ids, weights, federation, client_id)
 
 
 def create_models(batch: ModelRows, federations: Sequence[str], client_ids: Sequence[str]) -> list[Model]:

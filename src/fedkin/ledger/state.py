@@ -1,18 +1,26 @@
 """The replicated state. Only the state machine changes it."""
 
 import bisect
+import math
 from dataclasses import dataclass, field
 
 import msgspec
 
 from fedkin.ledger.archive_state import Chain, ClusterArchive
+from fedkin.ledger.client_row import ClientRow as ClientRow
+from fedkin.ledger.client_row import Model as Model
+from fedkin.ledger.client_row import RestoreMark as RestoreMark
+from fedkin.ledger.client_row import Upload as Upload
+from fedkin.ledger.client_table import ClientTable
+from fedkin.ledger.client_view import Client as Client
+from fedkin.ledger.directory import Directory, DirectoryEntry
 from fedkin.ledger.levels import MAX_LEVEL
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index
-from fedkin.ledger.records import Blend, HistoryKey, get_start_position
+from fedkin.ledger.records import HistoryKey, get_start_position
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.admin import CredentialState
-from fedkin.protocol.messages import ClientStatus, FederationSettings, Location, Phase, Receipt
+from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import (
     MAX_COUNTER,
@@ -25,136 +33,6 @@ from fedkin.protocol.transfer import (
     ExportSummary,
     HandOver,
 )
-
-_TOKEN_PREFIX_LENGTH = 12
-_MAX_RETIRED_TOKEN_COUNT = 8
-
-
-class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    upload_id: int
-    federation: str
-    client_id: str
-    sequence: int
-    round_id: int
-    """See `Federation.get_round_id`. An imported upload keeps its round id."""
-    digest: str
-    attempt_id: bytes
-    """Empty if the upload was imported after its bytes had expired."""
-    data_fragment_count: int
-    ordinal: int
-    """The federation's upload count, including this upload."""
-    received_at_s: float
-    target_mask: int = 0
-    parity_count: int = 0
-    holder_mask: int = 0
-    """The nodes whose fragments made the upload durable. The others need only their slices."""
-    gap_start: int = 0
-    """If not 0, the sequences from this one to below `sequence` were unused when the upload was applied."""
-
-    def get_receipt(self) -> Receipt:
-        return Receipt(self.client_id, self.sequence, self.round_id, self.digest)
-
-
-class Model(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
-    federation: str
-    client_id: str
-    version: int
-    round_id: int
-    """The position in this cluster's log."""
-    own_upload_id: int
-    blend: Blend
-    time_ms: int = 0
-    """Unix time of a model that was built after its upload's round. It is 0 before release 0.5.0."""
-
-    def get_upload_ids(self) -> list[int]:
-        return [self.own_upload_id, *memoryview(self.blend.neighbor_upload_ids).cast("q")]
-
-    def get_weights(self) -> list[float]:
-        return list(memoryview(self.blend.weights).cast("d"))
-
-
-class RestoreMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A client's state in the backup that was restored last."""
-
-    sequence: int
-    version: int
-    sequence_floor: int
-    next_sequence: int | None = None
-    closed_ranges: tuple[tuple[int, int], ...] = ()
-    """The gaps that `used_sequences` has dropped since. The last one covers all beyond the limit."""
-
-
-class Client(msgspec.Struct, array_like=True, gc=False):
-    client_id: str
-    index: int
-    token_hash: str | None
-    credential_generation: int
-    used_sequences: tuple[int, ...] = ()
-    """See `fedkin.ledger.sequences`."""
-    upload: Upload | None = None
-    """The upload with the highest sequence."""
-    model: Model | None = None
-    profile: bytes = b""
-    changed_round_id: int = 0
-    base_version: int = 0
-    """The version that names the initial parameters. An erasure or a restore raises it."""
-    erased_sequence: int = 0
-    """The uploads up to this sequence are erased."""
-    has_erased_input: bool = False
-    """Whether `model` has an erased upload as an input. It must not be served then."""
-    restore_mark: RestoreMark | None = None
-    credential_time_ms: int = 0
-    """`Lifecycle.credential_time_ms` at the last change of the credential. It is 0 before release 0.3.0."""
-    erased_time_ms: int = 0
-    retired_token_prefixes: tuple[str, ...] = ()
-    """The beginnings of its last token hashes before the present one."""
-    erasure_base_version: int = 0
-    """The `base_version` from before an import raised it for a lost upload, which erases no lineage."""
-    max_late_sequence: int | None = None
-    """No sequence above this one was applied after a higher one. None until an upload to release 0.5.0."""
-
-    @property
-    def version(self) -> int:
-        return self.model.version if self.model else self.base_version
-
-    @property
-    def highest_sequence(self) -> int:
-        if self.upload:
-            return self.upload.sequence
-        return self.used_sequences[-1] - 1 if self.used_sequences else 0  # The upload is erased or lost.
-
-    @property
-    def needs_model(self) -> bool:
-        return self.upload is not None and (
-            self.model is None or self.model.own_upload_id != self.upload.upload_id or self.has_erased_input
-        )
-
-    @property
-    def first_unerased_version(self) -> int:
-        return (self.erasure_base_version or self.base_version) if self.erased_sequence else 0
-
-    def is_version_erased(self, version: int) -> bool:
-        return version < self.first_unerased_version
-
-    def has_retired_token(self, token_hash: str) -> bool:
-        return token_hash[:_TOKEN_PREFIX_LENGTH] in self.retired_token_prefixes
-
-    def retire_token(self) -> None:
-        if self.token_hash:
-            prefixes = *self.retired_token_prefixes, self.token_hash[:_TOKEN_PREFIX_LENGTH]
-            self.retired_token_prefixes = prefixes[-_MAX_RETIRED_TOKEN_COUNT:]
-
-    def get_credential(self) -> CredentialState:
-        return CredentialState(
-            self.credential_time_ms, self.credential_generation, self.token_hash, self.erased_time_ms
-        )
-
-    def get_status(self) -> ClientStatus:
-        if (mark := self.restore_mark) and mark.next_sequence is None:
-            highest_sequence = max(mark.sequence_floor, self.highest_sequence)
-            return ClientStatus(self.client_id, highest_sequence, self.version, self.highest_sequence)
-        floor = mark.sequence_floor if mark and mark.sequence_floor > self.highest_sequence else 0
-        return ClientStatus(self.client_id, self.highest_sequence, self.version, sequence_floor=floor)
 
 
 class FederationDefinition(msgspec.Struct, frozen=True):
@@ -328,11 +206,13 @@ class Federation:
     lifecycle: Lifecycle = field(default_factory=Lifecycle)
     clients: dict[str, Client] = field(default_factory=dict)
     clients_by_index: list[Client] = field(default_factory=list)
+    table: ClientTable = field(init=False, compare=False, repr=False)
     federation_id: int = field(init=False)
     """Names this incarnation: a federation that is later imported under the same name has another."""
 
     def __post_init__(self) -> None:
         self.federation_id = compute_federation_id(self.name, self.lifecycle.import_position)
+        self.table = ClientTable(self.name, self.federation_id)
 
     @property
     def name(self) -> str:
@@ -352,9 +232,17 @@ class Federation:
         client = self.clients.get(client_id)
         return client.get_credential() if client else CredentialState(0, 0, None, 0)
 
-    def add_client(self, client: Client) -> None:
-        self.clients[client.client_id] = client
+    def add_client(self, client_id: str) -> Client:
+        client = self.clients[client_id] = Client(self.table, client_id, self.table.add_row())
         self.clients_by_index.append(client)
+        return client
+
+    def list_erased_clients(self) -> list[Client]:
+        return [self.clients_by_index[index] for index in sorted(self.table.erased_indexes)]
+
+
+def get_expiry_interval_s(settings: FederationSettings) -> float:
+    return min(max(min(settings.upload_retention_s, settings.history_retention_s) / 20, 2.0), 900.0)
 
 
 class NodeState(msgspec.Struct, array_like=True):
@@ -386,8 +274,8 @@ class ClusterState(msgspec.Struct):
     nodes: list[NodeState]
     position: int = 0
     last_upload_id: int = 0
-    upload_counts: dict[str, int] = {}
-    """By federation."""
+    stored_upload_counts: dict[str, int] = msgspec.field(default_factory=dict, name="upload_counts")
+    """By federation, only in a checkpoint. `ClientTable.upload_count` is current."""
     clock_s: float = 0.0
     """Ledger time: seconds that a quorum has been running. No wall clock affects it."""
     time_marks: list[TimeMark] = []
@@ -452,12 +340,35 @@ class LedgerState:
     cluster: ClusterState
     federations: dict[str, Federation] = field(default_factory=dict)
     federations_by_id: dict[int, Federation] = field(default_factory=dict, compare=False, repr=False)
+    directory: Directory = field(default_factory=Directory, compare=False, repr=False)
 
     def add_federation(self, federation: Federation) -> None:
         self.federations[federation.name] = self.federations_by_id[federation.federation_id] = federation
+        self.update_directory(federation)
 
     def remove_federation(self, federation: Federation) -> None:
         del self.federations[federation.name], self.federations_by_id[federation.federation_id]
+        self.directory.remove_entry(federation.federation_id)
+
+    def update_directory(self, federation: Federation) -> None:
+        """Call it after each change of the federation's settings, retention, lifecycle or expiry scan."""
+        lifecycle, retention = federation.lifecycle, federation.retention
+        scan = self.cluster.expiry_scans.get(federation.name)
+        # An import adds the clients, which pin uploads, after those uploads.
+        can_start_scan = not scan and lifecycle.phase != "importing"
+        entry = DirectoryEntry(
+            first_attempt_position=lifecycle.changed_position if lifecycle.phase == "active" else -1,
+            round_offset=lifecycle.round_offset,
+            settings_generation=federation.settings_generation,
+            upload_horizon=retention.upload_horizon,
+            scan_horizon=scan.upload_horizon if scan else -1,
+            expired_at_s=retention.expired_at_s,
+            expiry_interval_s=get_expiry_interval_s(federation.settings) if can_start_scan else math.inf,
+            paused_until_s=lifecycle.paused_until_s if lifecycle.phase == "paused" else math.inf,
+        )
+        self.directory.set_entry(
+            federation.table, entry, retention.pinned_upload_ids, lifecycle.erased_upload_ids
+        )
 
     def list_suspended_names(self) -> list[str]:
         return sorted(name for name, each in self.federations.items() if each.lifecycle.phase == "suspended")

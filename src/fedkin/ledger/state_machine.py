@@ -2,6 +2,7 @@
 
 import structlog
 
+from fedkin.attention.table import WRITE_LOCK
 from fedkin.ledger.levels import find_entry_level
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
@@ -34,6 +35,7 @@ from fedkin.ledger.records import (
     ProgressRecord,
     Record,
     RollbackRecord,
+    RoundRecord,
     SettingsRecord,
     TokenCheckRecord,
     TokenRecord,
@@ -51,6 +53,7 @@ from fedkin.ledger.rules import (
     levels,
     lifecycle,
     nodes,
+    rounds,
     tokens,
     uploads,
 )
@@ -71,10 +74,25 @@ class StateMachine:
 
         An invalid record is rejected and changes nothing: each rule validates before it writes.
         """
-        if not self.state.cluster.position:
-            self.state.cluster.level = find_entry_level(format_version)
-        self.state.cluster.position = position
+        state, changes = self.state, self.changes
+        with WRITE_LOCK:
+            if not state.cluster.position:
+                state.cluster.level = find_entry_level(format_version)
+            state.cluster.position = position
+            earlier_names, changes.federation_names = changes.federation_names, set()
+            try:
+                return self._apply_checked(position, record, format_version)
+            finally:
+                for name in changes.federation_names:
+                    if federation := state.federations.get(name):
+                        state.update_directory(federation)
+                    earlier_names.add(name)
+                changes.federation_names = earlier_names
+
+    def _apply_checked(self, position: int, record: Record, format_version: int) -> Outcome:
         try:
+            if isinstance(record, RoundRecord):  # Its kernel does the checks.
+                return self._apply_rule(record, format_version)
             check_record(self.state, record)
             if lifecycle.has_other_history(self.state, record):
                 return Outcome(Verdict.PREDECESSOR_CHANGED)
@@ -85,7 +103,7 @@ class StateMachine:
             return Outcome(Verdict.INVALID)
         is_rejected = outcome.verdict is not Verdict.APPLIED
         if is_rejected and format_version >= 4 and isinstance(record, UploadRecord | ModelRecord):
-            erasure.count_late_sketch(self.state, record)
+            erasure.count_late_record(self.state, record)
         elif not is_rejected and isinstance(record, chains.ControlChange):
             chains.track_record(self.state, record)
         return outcome._replace(ends_access=True) if ends_access and not is_rejected else outcome
@@ -93,12 +111,14 @@ class StateMachine:
     def _apply_rule(self, record: Record, format_version: int) -> Outcome:
         state, changes = self.state, self.changes
         match record:
+            case RoundRecord():
+                return rounds.apply_round(state, changes, record)
             case UploadRecord():
                 return uploads.apply_upload(state, changes, record, format_version)
             case ModelRecord():
                 return uploads.apply_model(state, changes, record)
             case ProgressRecord():
-                return Outcome(nodes.apply_progress(state, changes, record))
+                return Outcome(nodes.apply_progress(state, changes, record, format_version))
             case CredentialRecord():
                 return Outcome(federations.apply_credentials(state, changes, record, format_version))
             case InitialChunkRecord():

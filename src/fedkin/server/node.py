@@ -28,6 +28,7 @@ from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.cluster.snapshots import SnapshotExchange
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
+from fedkin.ledger.packing import pack_upload
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
@@ -225,12 +226,13 @@ class Node:
         self.archive.handle_applied(record)
         self._catch_up.handle_applied(record)
         self.stale_reads.handle_applied(record, outcome)
-        if outcome.upload:
-            self._catch_up.handle_upload(outcome.upload)
+        if outcome.applied_round:
+            self._catch_up.handle_round(outcome.applied_round.upload_rows)
+        elif outcome.upload:
+            self._catch_up.handle_round(pack_upload(outcome.upload, 0, 0))
 
     def handle_entry_end(self) -> None:
         self._check_incarnation()
-        self.context.registry.index_changed_clients()
         self._catch_up.update_copiers()
 
     def handle_reset(self) -> None:

@@ -22,7 +22,7 @@ from fedkin.ledger.rules.export_checks import (
 )
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_client_indexes
 from fedkin.ledger.sequences import contains_sequence
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import ClientRow
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (
@@ -49,7 +49,7 @@ class BackupChecker:
         """The other uploads that a restore requires, and that have no bytes."""
         self._path = path
         self._lost_ids: set[int] = set()
-        self._clients: dict[str, Client] = {}
+        self._clients: dict[str, ClientRow] = {}
         self._page_count = 0
         self._is_complete = self._page_lacks_payloads = False
         self._required: dict[int, tuple[ExportedUpload, bool]] = {}
@@ -226,7 +226,7 @@ class BackupChecker:
             for upload, has_payload in self._required.values():
                 self._add_upload(upload, has_payload)
 
-    def _check_latest_upload(self, client: Client) -> None:
+    def _check_latest_upload(self, client: ClientRow) -> None:
         if upload := client.upload:
             index = bisect.bisect_left(self._upload_ids, upload.upload_id)
             is_present = index < len(self._upload_ids) and self._upload_ids[index] == upload.upload_id

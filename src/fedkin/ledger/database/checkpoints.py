@@ -5,6 +5,8 @@ import sqlite3
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from fedkin.ledger.database.damage import (
     InvalidRowError,
     decode_row,
@@ -21,7 +23,7 @@ from fedkin.ledger.history.update import HistoryUpdate, create_history_update
 from fedkin.ledger.levels import check_level
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import (
-    Client,
+    ClientRow,
     Federation,
     FederationDefinition,
     LedgerState,
@@ -48,13 +50,14 @@ class Checkpoint(NamedTuple):
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
+    counts = {name: each.table.upload_count for name, each in state.federations.items()}
+    cluster = replace(state.cluster, stored_upload_counts=counts)
     rows: dict[str, list[tuple[Any, ...]]] = {
-        "cluster": [(0, encode_row(ClusterRow(state.cluster, _count_clients(state), _sum_changes(state))))],
+        "cluster": [(0, encode_row(ClusterRow(cluster, _count_clients(state), _sum_changes(state))))],
         "federations": [(each.name, _encode_federation(each)) for each in federations],
         "clients": [
-            (*key, encode_row(client))
-            for key, client in changes.clients.items()
-            if key[0] in state.federations
+            (each.table.federation, each.index, encode_row(each.get_row()))
+            for each in changes.list_clients(state)
         ],
     }
     return Checkpoint(
@@ -111,11 +114,12 @@ def read_state(
             row.retention,
             row.lifecycle or Lifecycle(),
         )
+        federation.table.upload_count = state.cluster.stored_upload_counts.pop(federation.name, 0)
         state.add_federation(federation)
     for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
-        client, owner = decode_row("clients", data, Client), state.federations.get(name)
+        client, owner = decode_row("clients", data, ClientRow), state.federations.get(name)
         if owner and client.index == len(owner.clients):
-            owner.add_client(client)
+            owner.add_client(client.client_id).set_row(client)
     if _count_clients(state) != client_counts:
         raise InvalidRowError("a row of table cluster, federations or clients is missing")
     if _has_later_rows(reader, state):
@@ -160,7 +164,7 @@ def _sum_changes(state: LedgerState) -> int:
     total = 0
     for federation in state.federations.values():
         total += federation.settings_generation + federation.lifecycle.generation
-        total += sum(client.changed_round_id for client in federation.clients_by_index)
+        total += int(federation.table.columns["changed_round_id"].sum())
     return total % 2**63
 
 

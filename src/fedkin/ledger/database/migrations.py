@@ -3,6 +3,8 @@
 import sqlite3
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.database.tables import (
     SCHEMA,
@@ -11,7 +13,8 @@ from fedkin.ledger.database.tables import (
     check_format_version,
 )
 from fedkin.ledger.levels import FORMATS_BY_LEVEL
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import ClientRow
+from fedkin.protocol.transfer import MAX_COUNTER
 
 _FIRST_LEVEL_VERSION = FORMATS_BY_LEVEL[1].ledger_file
 """Only a checkpoint raises a file beyond it, since the cluster may still be at the previous level."""
@@ -26,6 +29,7 @@ def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None
             writer.execute("BEGIN IMMEDIATE")
             if version < 3:
                 _discard_inconsistent_imports(writer)
+                _limit_versions(writer)
             writer.execute(f"PRAGMA user_version = {_FIRST_LEVEL_VERSION}")
     else:
         check_format_version(path, version)
@@ -44,7 +48,7 @@ def _discard_inconsistent_imports(writer: sqlite3.Connection) -> None:
         (cluster_data,) = writer.execute("SELECT data FROM cluster").fetchone()
         cluster_row = decode_row("cluster", cluster_data, ClusterRow)
         rows = writer.execute("SELECT data FROM clients WHERE federation = ?", (name,)).fetchall()
-        client_ids = {decode_row("clients", data, Client).client_id for (data,) in rows}
+        client_ids = {decode_row("clients", data, ClientRow).client_id for (data,) in rows}
         # More than one generation means that it has served, and that a missing row is damage.
         if lifecycle.generation > 1 or len(client_ids) == len(rows) == cluster_row.client_counts.get(name):
             continue
@@ -53,3 +57,11 @@ def _discard_inconsistent_imports(writer: sqlite3.Connection) -> None:
         writer.execute("DELETE FROM clients WHERE federation = ?", (name,))
         writer.execute("UPDATE federations SET data = ? WHERE name = ?", (encode_row(row), name))
         writer.execute("UPDATE cluster SET data = ?", (encode_row(cluster_row),))
+
+
+def _limit_versions(writer: sqlite3.Connection) -> None:
+    """Release 0.2.0 imported versions that fit no column. Any above `MAX_COUNTER` has the same effect."""
+    for row_id, data in writer.execute("SELECT rowid, data FROM clients"):
+        if (model := (client := decode_row("clients", data, ClientRow)).model) and model.version >= 2**63:
+            client.model = replace(model, version=MAX_COUNTER + 1)
+            writer.execute("UPDATE clients SET data = ? WHERE rowid = ?", (encode_row(client), row_id))

@@ -25,9 +25,9 @@ def create_history_update(state: LedgerState, changes: Changes) -> HistoryUpdate
     erased_clients: dict[str, list[Client]] = {name: [] for name in changes.federation_names}
     for (name, _), client in changes.erased_clients.items():
         erased_clients.setdefault(name, []).append(client)
-    uploads = [each for each in changes.uploads.values() if each.federation in ids]
+    uploads = [each for each in changes.list_uploads(state) if each.federation in ids]
     expiry_keys = [-changes.expiry_ages_s.get(each.upload_id, 0) or cluster.position for each in uploads]
-    models = [each for each in changes.models if each.federation in ids]
+    models = [each for each in changes.list_models(state) if each.federation in ids]
     return HistoryUpdate(
         cluster.position,
         cluster.last_upload_id,
@@ -45,7 +45,7 @@ def create_history_update(state: LedgerState, changes: Changes) -> HistoryUpdate
 def describe_state(state: LedgerState) -> HistoryUpdate:
     """Return an update without rows that has every federation's policy and all its erasures."""
     policies = {
-        each.federation_id: _create_policy(each, (c for c in each.clients_by_index if c.erased_sequence))
+        each.federation_id: _create_policy(each, each.list_erased_clients())
         for each in state.federations.values()
     }
     return create_history_update(state, Changes())._replace(policies=policies)

@@ -11,6 +11,7 @@ from fedkin.ledger.records import (
     get_start_position,
 )
 from fedkin.ledger.rules import lifecycle
+from fedkin.ledger.rules.round_kernel import find_neighbors
 from fedkin.ledger.state import Client, Federation, LedgerState
 
 
@@ -67,38 +68,39 @@ def record_erasure(state: LedgerState, changes: Changes, federation: Federation,
     changes.erased_clients[federation.name, client.index] = client
 
 
-def count_late_sketch(state: LedgerState, record: UploadRecord | ModelRecord) -> None:
+def count_late_record(state: LedgerState, record: UploadRecord | ModelRecord) -> None:
+    federation = state.federations.get(record.federation)
+    client = federation.clients.get(record.client_id) if federation else None
+    position = (
+        record.start_position if isinstance(record, ModelRecord) else get_start_position(record.attempt_id)
+    )
+    count_late_sketch(state, federation, client, position)
+
+
+def count_late_sketch(
+    state: LedgerState, federation: Federation | None, client: Client | None, position: int
+) -> None:
     """Make every node purge again if a rejected record may have put an erased sketch into the log.
 
     A purge waits for the attempt horizon, so it covers the records that are not older than that.
     """
-    position = (
-        record.start_position if isinstance(record, ModelRecord) else get_start_position(record.attempt_id)
-    )
     if position >= state.cluster.attempt_horizon:
         return
-    federation = state.federations.get(record.federation)
     is_deleted = not federation or position < federation.lifecycle.import_position
-    client = federation.clients.get(record.client_id) if federation else None
     if is_deleted or (client and (client.erased_sequence or client.erased_time_ms)):
         state.cluster.erasure_count += 1
 
 
 def find_current_inputs(federation: Federation, upload_ids: list[int]) -> list[int]:
     """Return those of `upload_ids` that are a neighbor in a current model."""
-    input_ids = np.frombuffer(b"".join(_list_neighbor_ids(federation)), np.int64)
-    return list(map(int, np.intersect1d(input_ids, upload_ids))) if upload_ids else []
-
-
-def _list_neighbor_ids(federation: Federation) -> list[bytes]:
-    return [
-        each.model.blend.neighbor_upload_ids if each.model else b"" for each in federation.clients_by_index
-    ]
+    return sorted({upload_id for upload_id, _ in _find_uses(federation, upload_ids)})
 
 
 def _find_dependent_clients(federation: Federation, upload_ids: list[int]) -> list[Client]:
     """Return the clients whose current model has one of `upload_ids` as a neighbor."""
-    inputs = _list_neighbor_ids(federation)
-    ends = np.cumsum([len(each) // np.int64().itemsize for each in inputs])
-    matches = np.flatnonzero(np.isin(np.frombuffer(b"".join(inputs), np.int64), upload_ids))
-    return [federation.clients_by_index[index] for index in np.unique(ends.searchsorted(matches, "right"))]
+    indexes = {index for _, index in _find_uses(federation, upload_ids)}
+    return [federation.clients_by_index[index] for index in sorted(indexes)]
+
+
+def _find_uses(federation: Federation, upload_ids: list[int]) -> list[tuple[int, int]]:
+    return find_neighbors(federation.table.header_address, np.array(sorted(upload_ids), np.int64))

@@ -1,13 +1,14 @@
 """What a valid export holds. A node checks it before each commit, and `verify-backup` with the same code."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.published_rules import validate_profile
+from fedkin.ledger.client_row import ClientQueries
 from fedkin.ledger.rules.imports import CLIENT_DECODER, MODEL_DECODER
 from fedkin.ledger.rules.validation import (
     check_client,
@@ -16,7 +17,7 @@ from fedkin.ledger.rules.validation import (
     check_model,
     check_settings_change,
 )
-from fedkin.ledger.state import Client, Model
+from fedkin.ledger.state import ClientRow, Model
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.names import validate_name, validate_sequence
 from fedkin.protocol.schema import Schema, compute_digest
@@ -69,7 +70,9 @@ def check_batch(schema: Schema, batch: UploadBatch) -> None:
         schema.check_finite(payload)
 
 
-def decode_rows(name: str, settings: FederationSettings, rows: PageRows) -> tuple[list[Model], list[Client]]:
+def decode_rows(
+    name: str, settings: FederationSettings, rows: PageRows
+) -> tuple[list[Model], list[ClientRow]]:
     """Return the rows of a page of the federation `name`, with the source's upload ids."""
     check_settings_change(settings, rows.summary.settings)
     msgspec.convert(rows.summary.time_s, UnixTime)
@@ -122,14 +125,14 @@ def list_input_ids(models: Iterable[Model]) -> NDArray[np.int64]:
     return np.union1d(neighbor_ids, np.array([model.own_upload_id for model in models], np.int64))
 
 
-def list_required_ids(clients: list[Client]) -> NDArray[np.int64]:
+def list_required_ids(clients: Sequence[ClientQueries]) -> NDArray[np.int64]:
     """Return the uploads without whose bytes a client's model can be neither read nor built."""
     served_models = (client.model for client in clients if client.model and not client.has_erased_input)
     latest_ids = np.array([client.upload.upload_id for client in clients if client.upload], np.int64)
     return np.union1d(list_input_ids(served_models), latest_ids)
 
 
-def describe_missing_uploads(clients: list[Client], missing_ids: set[int]) -> str:
+def describe_missing_uploads(clients: Sequence[ClientQueries], missing_ids: set[int]) -> str:
     """Name the clients that require one of `missing_ids`."""
     client_ids = [
         each.client_id for each in clients if not missing_ids.isdisjoint(list_required_ids([each]).tolist())

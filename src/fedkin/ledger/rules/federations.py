@@ -14,7 +14,6 @@ from fedkin.ledger.records import (
 from fedkin.ledger.rules import chains, imports, lifecycle
 from fedkin.ledger.rules.validation import check_definition
 from fedkin.ledger.state import (
-    Client,
     Federation,
     FederationDefinition,
     InitialChunks,
@@ -101,7 +100,7 @@ def apply_credentials(
     time_ms, replaced_ids = federation.advance_credential_time(record.time_ms), set()
     for change in record.changes:
         if not (client := federation.clients.get(change.client_id)):
-            federation.add_client(client := Client(change.client_id, len(federation.clients), None, 0))
+            client = federation.add_client(change.client_id)
             if record.counter_floor:
                 lifecycle.raise_counters(state, changes, federation, client, record.counter_floor)
         if format_version >= 5 and client.token_hash != change.token_hash:
@@ -149,6 +148,5 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     if record.expected_phase == "importing" and progress and not progress.is_copied:
         cluster.abandoned_imports[record.federation] = progress.source_id
     cluster.deleted_federations.append(record.federation)
-    cluster.upload_counts.pop(record.federation, None)
     cluster.expiry_scans.pop(record.federation, None)
     return Verdict.APPLIED

@@ -13,7 +13,7 @@ from fedkin.ledger.rules.erasure import record_erasure
 from fedkin.ledger.rules.uploads import check_fragments, get_holder_mask
 from fedkin.ledger.rules.validation import check_client, check_client_indexes, check_model
 from fedkin.ledger.state import (
-    Client,
+    ClientRow,
     ClusterState,
     Federation,
     ImportProgress,
@@ -24,7 +24,7 @@ from fedkin.ledger.state import (
     Upload,
 )
 
-CLIENT_DECODER = msgspec.msgpack.Decoder(Client)
+CLIENT_DECODER = msgspec.msgpack.Decoder(ClientRow)
 MODEL_DECODER = msgspec.msgpack.Decoder(Model)
 _MAX_ID_GAP = 2**32
 """A gap between source ids is kept up to this size, so that no import can use up the cluster's ids."""
@@ -146,7 +146,7 @@ def apply_uploads(state: LedgerState, changes: Changes, record: ImportUploadsRec
     return Verdict.APPLIED if uploads else Verdict.DUPLICATE
 
 
-def check_rows(federation: Federation, models: list[Model], clients: list[Client]) -> None:
+def check_rows(federation: Federation, models: list[Model], clients: list[ClientRow]) -> None:
     for model in models:
         check_model(federation.name, model)
     for client in clients:
@@ -168,16 +168,13 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
     add_imported_models(changes, federation, remove_erased_models(federation, models))
     changes.federation_names.add(federation.name)
     lifecycle = federation.lifecycle
-    for client in clients:
-        erased_sequence = 0
-        if client.index == len(federation.clients):
-            federation.add_client(client)
-        else:
-            previous = federation.clients_by_index[client.index]
-            if client.changed_round_id <= previous.changed_round_id:
-                continue
-            erased_sequence = previous.erased_sequence
-            federation.clients_by_index[client.index] = federation.clients[client.client_id] = client
+    for row in clients:
+        if row.index == len(federation.clients):
+            client = federation.add_client(row.client_id)
+        elif row.changed_round_id <= (client := federation.clients_by_index[row.index]).changed_round_id:
+            continue
+        erased_sequence = client.erased_sequence
+        client.set_row(row)
         changes.clients[federation.name, client.index] = client
         lifecycle.credential_time_ms = max(lifecycle.credential_time_ms, client.credential_time_ms)
         progress.is_complete = False
@@ -202,6 +199,6 @@ def apply_page(state: LedgerState, changes: Changes, record: ImportPageRecord) -
             (_convert_upload_horizon(progress, upload_id), age_s) for upload_id, age_s in record.upload_ages
         ]
     federation.settings = summary.settings
-    state.cluster.upload_counts[federation.name] = summary.upload_count
+    federation.table.upload_count = summary.upload_count
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record, get_start_position
+from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record
 from fedkin.ledger.rules import chains, legacy_change_logs
 from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
@@ -24,12 +24,6 @@ _NEXT_PHASES: dict[Phase, tuple[Phase, ...]] = {
 def accepts_changes(federation: Federation) -> bool:
     """Whether credentials, settings and models can change. An export that a move ends with is final."""
     return federation.lifecycle.phase in ("active", "suspended")
-
-
-def accepts_attempt(federation: Federation, attempt_id: bytes) -> bool:
-    """An upload that was refused in an earlier phase must stay refused if its record is appended again."""
-    lifecycle = federation.lifecycle
-    return lifecycle.phase == "active" and get_start_position(attempt_id) >= lifecycle.changed_position
 
 
 def has_other_history(state: LedgerState, record: Record) -> bool:
@@ -157,12 +151,8 @@ def _set_location(cluster: ClusterState, record: PhaseRecord) -> None:
 
 
 def end_expired_pauses(state: LedgerState, changes: Changes) -> None:
-    for federation in state.federations.values():
-        if (
-            federation.lifecycle.phase == "paused"
-            and federation.lifecycle.paused_until_s <= state.cluster.clock_s
-        ):
-            _set_phase(state, changes, federation, "active")
+    for federation_id in state.directory.list_expired_pauses(state.cluster.clock_s):
+        _set_phase(state, changes, state.federations_by_id[federation_id], "active")
 
 
 def apply_copied_disk(
@@ -226,9 +216,9 @@ def _restore_in_place(state: LedgerState, changes: Changes, federation: Federati
         raise_counters(state, changes, federation, client, floor)
 
 
-def record_closed_gap(client: Client, sequence: int) -> None:
+def record_closed_gap(client: Client, used_sequences: tuple[int, ...], sequence: int) -> None:
     """Keep the gap that `sequence` is about to close for the restore report."""
-    if (mark := client.restore_mark) and (gap := find_closed_gap(client.used_sequences, sequence)):
+    if (mark := client.restore_mark) and (gap := find_closed_gap(used_sequences, sequence)):
         ranges = mark.closed_ranges
         if len(ranges) == MAX_RANGE_COUNT:
             ranges, gap = ranges[:-1], (ranges[-1][0], gap[1])

@@ -24,7 +24,9 @@ def apply_incarnation(state: LedgerState, record: IncarnationRecord) -> Verdict:
     return Verdict.APPLIED
 
 
-def apply_progress(state: LedgerState, changes: Changes, record: ProgressRecord) -> Verdict:
+def apply_progress(
+    state: LedgerState, changes: Changes, record: ProgressRecord, format_version: int
+) -> Verdict:
     cluster = state.cluster
     if not 0 <= record.node_index < len(cluster.nodes):
         return Verdict.UNKNOWN_TARGET
@@ -43,7 +45,7 @@ def apply_progress(state: LedgerState, changes: Changes, record: ProgressRecord)
     for attempt_id, chunks in list(cluster.initial_chunks.items()):
         if chunks.last_position < cluster.attempt_horizon:
             del cluster.initial_chunks[attempt_id]
-    changes.federation_names.update(retention.advance_expiry(state))
+    changes.federation_names.update(retention.advance_expiry(state, format_version))
     lifecycle.end_expired_pauses(state, changes)
     if record.node_index not in cluster.copied_node_indexes:
         cluster.copied_node_indexes = []

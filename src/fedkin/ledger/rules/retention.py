@@ -5,9 +5,9 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.ledger.client_table import ClientTable
 from fedkin.ledger.rules.ages import find_last_key, get_import_age
 from fedkin.ledger.state import (
-    Client,
     ClusterState,
     ExpiryScan,
     Federation,
@@ -16,7 +16,7 @@ from fedkin.ledger.state import (
     Retention,
     TimeMark,
 )
-from fedkin.protocol.messages import FederationSettings
+from fedkin.ledger.state import get_expiry_interval_s as get_expiry_interval_s
 
 MAX_ATTEMPT_AGE_S = 20.0
 _MARK_INTERVAL_S = 1.0
@@ -24,6 +24,8 @@ _MAX_MARK_LEAD_S = 30.0
 _MARKS_PER_AGE = 32
 CLIENTS_PER_STEP = 2048
 """Every node blocks its event loop for a step at the same time. See journal/scale.md."""
+_MAX_SCAN_COUNT = 64
+"""Each finished scan changes a federation, so this bounds a step and the checkpoint after it."""
 
 
 def add_time_mark(marks: list[TimeMark], mark: TimeMark, now_s: float) -> list[TimeMark]:
@@ -47,33 +49,26 @@ def find_time_mark(marks: list[TimeMark], clock_s: float) -> TimeMark:
     return next((mark for mark in reversed(marks) if mark.clock_s <= clock_s), TimeMark(0.0, 0, 0))
 
 
-def get_expiry_interval_s(settings: FederationSettings) -> float:
-    return min(max(min(settings.upload_retention_s, settings.history_retention_s) / 20, 2.0), 900.0)
-
-
-def advance_expiry(state: LedgerState) -> list[str]:
+def advance_expiry(state: LedgerState, format_version: int) -> list[str]:
     """Start the scans that are due, and scan at most `CLIENTS_PER_STEP` clients over all federations.
 
     A finished scan expires old uploads, except each client's latest and the inputs of each current model.
     Return the names of the federations whose scans finished.
     """
     cluster, scans = state.cluster, state.cluster.expiry_scans
-    # The order of `state.federations` differs between a node that has restarted and one that has not.
-    for name, federation in sorted(state.federations.items()):
-        elapsed_s = cluster.clock_s - federation.retention.expired_at_s
-        # An import adds the clients, which pin uploads, after those uploads.
-        can_start = name not in scans and federation.lifecycle.phase != "importing"
-        if can_start and elapsed_s >= get_expiry_interval_s(federation.settings):
-            scans[name] = _create_scan(cluster, federation)
+    due_ids = state.directory.list_due_scans(cluster.clock_s)
+    if format_version >= 7:
+        del due_ids[max(0, _MAX_SCAN_COUNT - len(scans)) :]
+    for federation in sorted(map(state.federations_by_id.__getitem__, due_ids), key=lambda each: each.name):
+        scans[federation.name] = _create_scan(cluster, federation)
+        state.update_directory(federation)
     finished_names = []
     remaining_count = CLIENTS_PER_STEP
     for name, scan in list(scans.items()):
         federation = state.federations[name]
-        clients = federation.clients_by_index[
-            scan.next_client_index : scan.next_client_index + remaining_count
-        ]
-        _scan_clients(scan, clients)
-        remaining_count -= len(clients)
+        client_count = min(remaining_count, len(federation.clients) - scan.next_client_index)
+        _scan_clients(scan, federation.table, client_count)
+        remaining_count -= client_count
         if scan.next_client_index < len(federation.clients_by_index):
             break
         federation.retention = Retention(
@@ -134,27 +129,27 @@ def _get_receipt_horizon(cluster: ClusterState, federation: Federation, scan: Ex
     return max(previous, min(0, math.floor(age_s - retention_s)))
 
 
-def _scan_clients(scan: ExpiryScan, clients: list[Client]) -> None:
-    new_ids = np.append(
-        _find_referenced_ids(clients, scan.upload_horizon), np.array(scan.new_input_ids, np.int64)
-    )
+def _scan_clients(scan: ExpiryScan, table: ClientTable, client_count: int) -> None:
+    start, scan.next_client_index = scan.next_client_index, scan.next_client_index + client_count
+    upload_ids = list_referenced_ids(table, start, scan.next_client_index)
+    new_ids = np.append(upload_ids[upload_ids <= scan.upload_horizon], np.array(scan.new_input_ids, np.int64))
+    if not len(new_ids):
+        return
     # The stable sort merges two sorted runs in linear time. np.unique would hash every id.
     upload_ids = np.append(np.frombuffer(scan.pinned_upload_ids, np.int64), np.sort(new_ids))
     upload_ids.sort(kind="stable")
     is_first = np.ones(len(upload_ids), bool)
     is_first[1:] = upload_ids[1:] != upload_ids[:-1]
     scan.pinned_upload_ids, scan.new_input_ids = upload_ids[is_first].tobytes(), []
-    scan.next_client_index += len(clients)
 
 
-def _find_referenced_ids(clients: list[Client], max_upload_id: int) -> NDArray[np.int64]:
-    """Return the ids up to `max_upload_id` of the clients' latest uploads and current models' inputs."""
-    models = [client.model for client in clients if client.model]
-    upload_ids = np.concatenate(
+def list_referenced_ids(table: ClientTable, start: int, stop: int) -> NDArray[np.int64]:
+    """Return the ids of the latest uploads and of the current models' inputs in a range of clients."""
+    uploads, models = table.columns["upload"][start:stop], table.columns["model"][start:stop]
+    return np.concatenate(
         [
-            np.array([client.upload.upload_id for client in clients if client.upload], np.int64),
-            np.array([model.own_upload_id for model in models], np.int64),
-            np.frombuffer(b"".join(model.blend.neighbor_upload_ids for model in models), np.int64),
+            uploads["upload_id"][uploads["federation_id"] != 0],
+            models["own_upload_id"][models["federation_id"] != 0],
+            table.list_neighbor_ids(start, stop)[0],
         ]
     )
-    return upload_ids[upload_ids <= max_upload_id]

@@ -1,87 +1,50 @@
-"""The rules for uploads and models: deduplication, durability and versions."""
+"""Applies a record of one upload or one model as a round of one row."""
 
-from msgspec.structs import replace
+import struct
 
+from fedkin.attention.profiles import PROFILE_SIZE, upgrade_profile
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.packing import pack_digest
 from fedkin.ledger.placement.chain import get_placement
-from fedkin.ledger.records import (
-    Blend,
-    BlendBasis,
-    ModelRecord,
-    UploadRecord,
-)
+from fedkin.ledger.records import FORMAT_VERSION, Blend, BlendBasis, ModelRecord, RoundRecord, UploadRecord
+from fedkin.ledger.row_types import MAX_NEIGHBOR_COUNT, NO_MODEL, ROUND_NEIGHBOR_DTYPE, create_struct
 from fedkin.ledger.rules import lifecycle
-from fedkin.ledger.sequences import add_sequence, contains_sequence, find_gap_start
-from fedkin.ledger.state import (
-    Client,
-    Federation,
-    LedgerState,
-    Model,
-    Upload,
+from fedkin.ledger.rules.rounds import (
+    ROUND_ROW_STRUCT,
+    RoundOptions,
+    apply_columns,
+    compute_holder_mask,
+    list_outcomes,
 )
-from fedkin.protocol.transfer import MAX_COUNTER
+from fedkin.ledger.state import Client, LedgerState, Upload
 
-_ARRAY_ITEM_BYTES = 8
+_NEIGHBOR_STRUCT = create_struct(ROUND_NEIGHBOR_DTYPE)
 
 
 def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, format_version: int) -> Outcome:
-    cluster = state.cluster
     federation = state.federations.get(record.federation)
     if not federation or not (client := federation.clients.get(record.client_id)):
         return Outcome(Verdict.UNKNOWN_TARGET)
-    if contains_sequence(client.used_sequences, record.sequence):
-        return Outcome(Verdict.DUPLICATE)
-    if record.credential_generation != client.credential_generation:
-        return Outcome(Verdict.CREDENTIAL_CHANGED)
-    if not lifecycle.accepts_attempt(federation, record.attempt_id):
-        return Outcome(Verdict.NOT_ACTIVE)
-    holder_mask = get_holder_mask(state, record)
-    if verdict := check_fragments(state, record, holder_mask):
-        return Outcome(verdict)
-
-    cluster.last_upload_id += 1
-    ordinal = cluster.upload_counts[federation.name] = cluster.upload_counts.get(federation.name, 0) + 1
-    gap_start = find_gap_start(client.used_sequences, record.sequence) if format_version >= 6 else 0
-    upload = add_upload(
-        state, changes, record, federation.get_round_id(cluster.position), ordinal, holder_mask, gap_start
-    )
-    if format_version >= 7:
-        cluster.newest_uploads[federation.name] = upload.upload_id, cluster.position
-        _update_max_late_sequence(client, record.sequence)
-    if format_version >= 4:
-        lifecycle.record_closed_gap(client, record.sequence)
-    client.used_sequences = add_sequence(client.used_sequences, record.sequence)
-    if (mark := client.restore_mark) and mark.next_sequence is None and record.sequence > mark.sequence:
-        client.restore_mark = replace(mark, next_sequence=record.sequence)
-    changes.mark_client_changed(federation, client, cluster.position)
-    displaced_upload = client.upload
-    if displaced_upload and displaced_upload.sequence > upload.sequence:
-        return Outcome(Verdict.APPLIED, upload)
-    client.upload, client.profile = upload, record.profile
-    model = _add_model(state, changes, federation, client, upload, record)
-    return Outcome(Verdict.APPLIED, upload, model, displaced_upload)
-
-
-def _update_max_late_sequence(client: Client, sequence: int) -> None:
-    if client.max_late_sequence is None:
-        client.max_late_sequence = client.highest_sequence
-    if client.max_late_sequence < sequence < client.highest_sequence:
-        client.max_late_sequence = sequence
+    holder_mask, options = get_holder_mask(state, record), RoundOptions(False, 0, 0)
+    if not check_fragments(state, record, holder_mask):
+        holder_mask = 0 if record.data_fragment_count else holder_mask
+        options = RoundOptions(
+            True, holder_mask, record.parity_count, record.target_mask, record.data_fragment_count
+        )
+    return _apply_row(state, changes, client, record, options, format_version)
 
 
 def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Outcome:
     federation = state.federations.get(record.federation)
-    if not federation or not (client := federation.clients.get(record.client_id)) or not client.upload:
+    client = federation.clients.get(record.client_id) if federation else None
+    if not (federation and client and (upload := client.upload)):
         return Outcome(Verdict.UNKNOWN_TARGET)
-    if (client.version, client.upload.upload_id) != (record.expected_version, record.expected_upload_id):
+    if (client.version, upload.upload_id) != (record.expected_version, record.expected_upload_id):
         return Outcome(Verdict.PREDECESSOR_CHANGED)
     if not lifecycle.accepts_changes(federation):
         return Outcome(Verdict.NOT_ACTIVE)
-    if not (model := _add_model(state, changes, federation, client, client.upload, record)):
-        return Outcome(Verdict.INPUT_EXPIRED)
-    client.profile = record.profile
-    changes.mark_client_changed(federation, client, state.cluster.position)
-    return Outcome(Verdict.APPLIED, model=model)
+    options = RoundOptions(False, 0, 0, has_upload=False, time_ms=record.time_ms)
+    return _apply_row(state, changes, client, record, options, FORMAT_VERSION)
 
 
 def check_fragments(state: LedgerState, record: UploadRecord, holder_mask: int) -> Verdict | None:
@@ -98,12 +61,7 @@ def check_fragments(state: LedgerState, record: UploadRecord, holder_mask: int) 
 
 
 def get_holder_mask(state: LedgerState, record: UploadRecord) -> int:
-    """Return the holders whose disks are still current."""
-    nodes, mask = state.cluster.nodes, 0
-    for index, incarnation in record.holder_incarnations.items():
-        if 0 <= index < len(nodes) and nodes[index].incarnation == incarnation:
-            mask |= 1 << index
-    return mask
+    return compute_holder_mask(state, record.holder_incarnations)
 
 
 def add_upload(
@@ -136,69 +94,61 @@ def add_upload(
     return upload
 
 
-def _add_model(
+def _apply_row(
     state: LedgerState,
     changes: Changes,
-    federation: Federation,
     client: Client,
-    upload: Upload,
     record: UploadRecord | ModelRecord,
-) -> Model | None:
-    """Assign the next version, unless an input is uncommitted, expired, revoked or erased."""
-    cluster = state.cluster
-    if not (blend := record.blend) or (record.basis and not _is_basis_current(federation, record.basis)):
+    options: RoundOptions,
+    format_version: int,
+) -> Outcome:
+    neighbors = _pack_neighbors(record.blend, record.basis) if record.blend else None
+    blend = None if neighbors is None else record.blend
+    generation, sequence, digest, attempt_id = 0, 1, b"", b""
+    if isinstance(record, UploadRecord):
+        generation, sequence = record.credential_generation, record.sequence
+        digest, attempt_id = pack_digest(record.digest), record.attempt_id
+    if blend:
+        node_index = -1 if blend.node_index is None else blend.node_index
+        options = options._replace(
+            has_basis=bool(record.basis), node_index=node_index, omitted_weight=blend.omitted_weight
+        )
+    profile = upgrade_profile(client.index, record.profile)
+    try:
+        row = ROUND_ROW_STRUCT.pack(
+            client.table.federation_id,
+            generation,
+            sequence,
+            record.basis.settings_generation if record.basis else 0,
+            digest,
+            attempt_id,
+            pack_digest(blend.digest) if blend else b"",
+            client.index,
+            len(blend.neighbor_upload_ids) // 8 if blend else NO_MODEL,
+        )
+        columns = row, neighbors or b"", blend.weights if blend else b"", profile[:PROFILE_SIZE]
+        suffixes = {0: profile[PROFILE_SIZE:]} if len(profile) > PROFILE_SIZE else {}
+        received_at_s = record.received_at_s if isinstance(record, UploadRecord) else 0.0
+        applied = apply_columns(
+            state, changes, RoundRecord([], received_at_s, *columns, suffixes), options, format_version
+        )
+    except struct.error as error:
+        raise ValueError(f"a field is out of range: {error}") from None
+    (outcome,) = list_outcomes(applied, [(record.federation, record.client_id)])
+    return outcome
+
+
+def _pack_neighbors(blend: Blend, basis: BlendBasis | None) -> bytes | None:
+    """Return None unless there is one weight, and one element of the basis, for each neighbor."""
+    count, remainder = divmod(len(blend.neighbor_upload_ids), 8)
+    if remainder or len(blend.weights) != 8 * (1 + count) or count > MAX_NEIGHBOR_COUNT:
         return None
-    if (version := client.version) > MAX_COUNTER or not _pin_inputs(state, federation, blend):
+    sequences, indexes = (basis.neighbor_sequences, basis.neighbor_indexes) if basis else ([0] * count,) * 2
+    if not len(sequences) == len(indexes) == count:
         return None
-    time_ms = record.time_ms if isinstance(record, ModelRecord) else 0
-    client.model = Model(
-        federation.name, client.client_id, version + 1, cluster.position, upload.upload_id, blend, time_ms
-    )
-    client.has_erased_input = False
-    changes.models.append(client.model)
-    return client.model
-
-
-def _is_basis_current(federation: Federation, basis: BlendBasis) -> bool:
-    """Return whether the settings are unchanged, and no neighbor is revoked or has its upload erased."""
-    clients, indexes, sequences = (
-        federation.clients_by_index,
-        basis.neighbor_indexes,
-        basis.neighbor_sequences,
-    )
-    if basis.settings_generation != federation.settings_generation or len(indexes) != len(sequences):
-        return False
-    return all(
-        0 <= index < len(clients)
-        and (owner := clients[index]).token_hash
-        and sequence > owner.erased_sequence
-        for index, sequence in zip(indexes, sequences, strict=True)
-    )
-
-
-def _pin_inputs(state: LedgerState, federation: Federation, blend: Blend) -> bool:
-    """Return whether `blend` has one weight for each input, and every neighbor upload is retained.
-
-    If so, they are added to a running expiry scan, which may have passed the model's client already.
-    """
-    neighbor_count, remainder = divmod(len(blend.neighbor_upload_ids), _ARRAY_ITEM_BYTES)
-    if remainder or len(blend.weights) != (1 + neighbor_count) * _ARRAY_ITEM_BYTES:
-        return False
-    upload_ids = memoryview(blend.neighbor_upload_ids).cast("q").tolist()
-    if not upload_ids:
-        return True
-    if max(upload_ids) > state.cluster.last_upload_id:
-        return False
-    erased_ids = federation.lifecycle.erased_upload_ids
-    if erased_ids and not set(upload_ids).isdisjoint(erased_ids):
-        return False
-    scan = state.cluster.expiry_scans.get(federation.name)
-    upload_horizon = (scan or federation.retention).upload_horizon
-    if min(upload_ids) > upload_horizon:
-        return True
-    old_ids = [upload_id for upload_id in upload_ids if upload_id <= upload_horizon]
-    if not all(map(federation.retention.is_retained, old_ids)):
-        return False
-    if scan:
-        scan.new_input_ids += old_ids
-    return True
+    try:
+        return b"".join(
+            map(_NEIGHBOR_STRUCT.pack, memoryview(blend.neighbor_upload_ids).cast("q"), sequences, indexes)
+        )
+    except struct.error:
+        return None

@@ -14,6 +14,7 @@ import msgspec
 
 from fedkin.attention.profiles import upgrade_profile
 from fedkin.attention.settings import validate_settings
+from fedkin.ledger.packing import pack_model, pack_upload
 from fedkin.ledger.records import (
     ATTEMPT_ID_DTYPE,
     Blend,
@@ -32,7 +33,7 @@ from fedkin.ledger.records import (
     SettingsRecord,
     UploadRecord,
 )
-from fedkin.ledger.state import Client, LedgerState, Model
+from fedkin.ledger.state import ClientRow, LedgerState, Model, Upload
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.int8 import create_schema
 from fedkin.protocol.messages import FederationSettings
@@ -117,9 +118,10 @@ def check_model(federation: str, model: Model) -> None:
     check_counters(version=model.version, round_id=model.round_id, own_upload_id=model.own_upload_id)
     msgspec.convert(model.time_ms / 1000, UnixTime)
     _check_blend(model.blend)
+    pack_model(model, 0, 0)
 
 
-def check_client(federation: str, client: Client) -> None:
+def check_client(federation: str, client: ClientRow) -> None:
     validate_name("client_id", client.client_id)
     try:
         _check_client_fields(federation, client)
@@ -127,7 +129,7 @@ def check_client(federation: str, client: Client) -> None:
         raise ValueError(f"client {client.client_id!r}: {error}") from error
 
 
-def check_client_indexes(indexes: dict[str, int], client_count: int, clients: Sequence[Client]) -> None:
+def check_client_indexes(indexes: dict[str, int], client_count: int, clients: Sequence[ClientRow]) -> None:
     """Each id keeps one index, and new ones are consecutive. `indexes` has the known ids among `clients`."""
     for client in clients:
         if client.client_id not in indexes:
@@ -139,7 +141,7 @@ def check_client_indexes(indexes: dict[str, int], client_count: int, clients: Se
             )
 
 
-def _check_client_fields(federation: str, client: Client) -> None:
+def _check_client_fields(federation: str, client: ClientRow) -> None:
     check_counters(
         credential_generation=client.credential_generation,
         changed_round_id=client.changed_round_id,
@@ -155,6 +157,8 @@ def _check_client_fields(federation: str, client: Client) -> None:
         validate_sequence(upload.sequence)
         check_counters(upload_id=upload.upload_id, ordinal=upload.ordinal)
         _check_attempt_id(upload.attempt_id)
+        pack_upload(upload, 0, 0)
+    if upload or client.profile:
         upgrade_profile(client.index, client.profile)
     if not 0 <= client.erased_sequence <= client.highest_sequence:
         raise ValueError(f"erased_sequence is {client.erased_sequence}, above the highest sequence")
@@ -175,6 +179,20 @@ def check_imported_uploads(federation: str, uploads: list[ImportedUpload]) -> No
     for upload in uploads:
         check_counters(source_upload_id=upload.source_upload_id, ordinal=upload.ordinal)
         validate_sequence(upload.record.sequence)
+        record = upload.record
+        fields = (
+            record.sequence,
+            upload.round_id,
+            record.digest,
+            b"",
+            record.data_fragment_count,
+            upload.ordinal,
+        )
+        pack_upload(
+            Upload(0, "", "", *fields, 0.0, record.target_mask, record.parity_count, 0, upload.gap_start),
+            0,
+            0,
+        )
         if upload.record.attempt_id:
             _check_attempt_id(upload.record.attempt_id)
         if upload.source_upload_id <= previous_id or upload.record.federation != federation:

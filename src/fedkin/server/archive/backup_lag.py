@@ -27,7 +27,7 @@ def get_backup_chain(state: LedgerState, federation: Federation) -> Chain | None
 def get_change_key(state: LedgerState, federation: Federation) -> tuple[int, ...]:
     """It changes whenever the federation's backup has to."""
     return (
-        state.cluster.upload_counts.get(federation.name, 0),
+        federation.table.upload_count,
         federation.lifecycle.credential_time_ms,
         federation.lifecycle.generation,
         federation.settings_generation,

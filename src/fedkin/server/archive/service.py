@@ -20,7 +20,7 @@ from fedkin.ledger.records import (
     ModelRecord,
     ProgressRecord,
     Record,
-    UploadRecord,
+    RoundRecord,
 )
 from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.concurrency import start_calls
@@ -66,7 +66,7 @@ class ArchiveService:
             self.model_positions[record.federation] = self._context.state.cluster.position
         if self.archiver and not isinstance(
             record,
-            UploadRecord
+            RoundRecord
             | ModelRecord
             | ProgressRecord
             | ManifestRecord

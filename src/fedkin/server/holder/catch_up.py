@@ -7,7 +7,6 @@ from collections.abc import Hashable
 from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.records import BackfillUploadsRecord, ImportUploadsRecord, Record
-from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError
 from fedkin.server.holder.builder import FragmentBuilder
 from fedkin.server.holder.caches import SliceCaches
@@ -54,9 +53,9 @@ class CatchUp:
     def find_copier(self, configuration: Configuration) -> FragmentCopier | None:
         return self._copiers.get(_get_identity(configuration))
 
-    def handle_upload(self, upload: Upload) -> None:
+    def handle_round(self, upload_rows: bytes | bytearray) -> None:
         for copier in self._copiers.values():
-            copier.handle_upload(upload)
+            copier.handle_round(upload_rows)
 
     def handle_applied(self, record: Record) -> None:
         if isinstance(record, ImportUploadsRecord):

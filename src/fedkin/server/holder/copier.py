@@ -21,9 +21,11 @@ from prometheus_client import Counter
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.compiled.memory import copy_ranges
+from fedkin.ledger.outcomes import convert_uploads
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE
 from fedkin.ledger.placement.keys import create_keys
+from fedkin.ledger.row_types import UPLOAD_ROW_DTYPE, create_struct
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import FedkinError
 from fedkin.server.holder.builder import BuiltFragments, FragmentBuilder
@@ -42,6 +44,7 @@ MAX_BATCH_COUNT = 256
 LOST_RETRY_INTERVAL_S = 30.0
 
 _REPAIRS = Counter("fedkin_repaired_fragments", "Fragments that this node rebuilt from those of its peers.")
+_HOLDER_STRUCT = create_struct(UPLOAD_ROW_DTYPE, ("attempt_id", "holder_mask", "data_fragment_count"))
 _logger = structlog.get_logger()
 
 
@@ -79,7 +82,7 @@ class FragmentCopier:
         self._latest, self._scanned, self._lost = _Backlog(), _Backlog(), _Backlog()
         self._has_work = asyncio.Event()
         self._active_ids: set[int] = set()
-        self._recent_uploads: list[Upload] = []
+        self._recent_uploads = bytearray()
         self._imported_ids: list[int] = []
         # The corrupt fragment count at the last scan of all uploads. None requests a scan.
         self._scanned_corrupt_count: int | None = None
@@ -111,13 +114,17 @@ class FragmentCopier:
             configuration = msgspec.structs.replace(configuration, base_position=2**63 - 1)
         self._configuration = configuration
 
-    def handle_upload(self, upload: Upload) -> None:
-        context = self._context
-        is_holder = upload.holder_mask >> context.config.node_index & 1
-        is_holder &= not is_converted(self._configuration, upload)
+    def handle_round(self, upload_rows: bytes | bytearray) -> None:
+        """`upload_rows` are the bytes of `UploadRows`."""
+        context, first_attempt_id = self._context, self._configuration.base_position.to_bytes(8, "big")
+        node_bit = 1 << context.config.node_index
+        is_holder = all(
+            holder_mask & node_bit and attempt_id >= first_attempt_id and not data_fragment_count
+            for attempt_id, holder_mask, data_fragment_count in _HOLDER_STRUCT.iter_unpack(upload_rows)
+        )
         # A fragment can turn out corrupt before its commit, and the scan that follows does not list it yet.
         if (not is_holder or context.fragments.corrupt_count) and self._scanned_corrupt_count is not None:
-            self._recent_uploads.append(upload)
+            self._recent_uploads += upload_rows
 
     def handle_imported_ids(self, upload_ids: list[int]) -> None:
         if self._scanned_corrupt_count is not None:
@@ -178,9 +185,10 @@ class FragmentCopier:
         """Find the uploads whose frames their coordinators have given up, and retry the failed copies."""
         lost_retried_at = time.monotonic()
         while True:
-            uploads, self._recent_uploads = self._recent_uploads, []
+            rows, self._recent_uploads = np.frombuffer(self._recent_uploads, UPLOAD_ROW_DTYPE), bytearray()
             imported_ids, self._imported_ids = self._imported_ids, []
             await asyncio.sleep(FAILURE_TIMEOUT_S)
+            uploads = convert_uploads(self._context.state, rows)
             if imported_ids:
                 uploads += await self._context.replica.wait_for_uploads(imported_ids)
             if uploads and (missing := await asyncio.to_thread(self._select_missing, uploads)):

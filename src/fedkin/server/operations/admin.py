@@ -40,7 +40,7 @@ from fedkin.server.operations.preconditions import Precondition, check_generatio
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import check_not_moved, get_time_ms
 
-MAX_FEDERATION_COUNT = 256
+MAX_FEDERATION_COUNT = 4096
 _CHUNK_BYTES = 512 * 2**10
 
 
@@ -134,10 +134,7 @@ class AdminService:
                     "repeat the command"
                 )
             cluster = self._context.state.cluster
-            if (
-                name in cluster.pending_moves
-                and cluster.upload_counts.get(name, 0) >= MIN_BACKFILL_UPLOAD_COUNT
-            ):
+            if name in cluster.pending_moves and federation.table.upload_count >= MIN_BACKFILL_UPLOAD_COUNT:
                 raise ConflictError(
                     f"the destination of federation {name!r} may still lack old uploads: repeat the move. If "
                     "the destination is lost, run 'fedkin federation suspend' here first"

@@ -184,7 +184,7 @@ class ModelReader:
             model, can_commit = error.model, accepts_changes(runtime.federation)
             if not (can_commit and await self._lineages.confirm_digest(runtime, model, error.digest)):
                 raise
-        if client.model is not model or self._context.registry.runtimes.get(model.federation) is not runtime:
+        if client.model != model or self._context.registry.runtimes.get(model.federation) is not runtime:
             return None
         _logger.warning("model_lineage_invalid", client_id=model.client_id, version=model.version)
         return await self._build_model(runtime, client)
@@ -236,10 +236,10 @@ class ModelReader:
         except OutcomeUnknownError as error:
             raise UnavailableError(str(error)) from error
         self._coordinator.blends.discard_draft(draft)
-        if not model and not client.needs_model and client.upload is upload:
+        if not model and not client.needs_model and client.upload == upload:
             # Another request for the same blend may have committed it first.
             model = client.model if client.model and client.model.blend == record.blend else None
-        return CloudModel(describe_model(model, [upload, *plan.neighbors]), payload) if model else None
+        return CloudModel(plan.describe_model(upload, model), payload) if model else None
 
     def _create_draft(self, runtime: FederationRuntime, client: Client, upload: Upload) -> ModelDraft | None:
         settings_generation, start_position = (

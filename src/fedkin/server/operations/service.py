@@ -28,7 +28,7 @@ from fedkin.protocol.names import validate_sequence
 from fedkin.protocol.schema import Buffer, Bytes, compute_digest
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.operations.history import HistoryFinder
-from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply, describe_model
+from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply
 from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
@@ -136,7 +136,7 @@ class SyncService:
             outcome = await self._coordinator.commit_upload(pending)
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
-                info = describe_model(outcome.model, [upload, *pending.draft.plan.neighbors])
+                info = pending.draft.plan.describe_model(upload, outcome.model)
                 return upload.get_receipt(), CloudModel(info, pending.model.payload)
             if upload:
                 return upload.get_receipt(), None

@@ -154,7 +154,7 @@ class StorageUsage:
         return upload_count - retained_count
 
     def _get_upload_count(self, federation: Federation) -> int:
-        return self._context.state.cluster.upload_counts.get(federation.name, 0)
+        return federation.table.upload_count
 
 
 def _get_retention_key(retention: Retention) -> tuple[int, int]:

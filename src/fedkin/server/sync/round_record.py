@@ -2,35 +2,53 @@
 
 import time
 
+from fedkin.attention.profiles import PROFILE_SIZE
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
-from fedkin.ledger.records import UploadRecord
+from fedkin.ledger.records import RoundRecord
+from fedkin.ledger.row_types import NO_MODEL
+from fedkin.ledger.rules.rounds import ROUND_ROW_STRUCT, list_outcomes
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.distribution import Placement
 from fedkin.server.sync.pending import PendingUpload
+from fedkin.server.sync.plan import pack_plans
 
 
 async def commit_round(
     ledger: Ledger, uploads: list[PendingUpload], placements: list[Placement]
 ) -> list[Outcome]:
     """Return the outcome of each upload. Raises `UnavailableError` or `OutcomeUnknownError`."""
-    records, received_at_s = [], time.time()
+    outcome = await ledger.commit(create_round_record(uploads, placements))
+    if not outcome.applied_round:
+        return [outcome] * len(uploads)
+    return list_outcomes(
+        outcome.applied_round, [(each.caller.federation, each.caller.client_id) for each in uploads]
+    )
+
+
+def create_round_record(uploads: list[PendingUpload], placements: list[Placement]) -> RoundRecord:
+    rows, plans = [], []
     for upload in uploads:
-        caller, draft, model = upload.caller, upload.draft, upload.model
-        record = UploadRecord(
-            federation=caller.federation,
-            client_id=caller.client_id,
-            credential_generation=caller.credential_generation or 0,
-            sequence=upload.sequence,
-            digest=upload.digest,
-            attempt_id=upload.own_input[0],
-            data_fragment_count=0,
-            holder_incarnations=placements[0].holder_incarnations,
-            received_at_s=received_at_s,
-            profile=upload.profile,
-            blend=draft.plan.create_blend(model.digest) if draft and isinstance(model, ModelBytes) else None,
-            parity_count=placements[0].parity_count,
-            basis=draft.plan.create_basis(draft.settings_generation) if draft else None,
+        settings_generation, model_digest, neighbor_count = 0, "", NO_MODEL
+        if (draft := upload.draft) and isinstance(model := upload.model, ModelBytes):
+            plans.append(draft.plan)
+            settings_generation, model_digest = draft.settings_generation, model.digest
+            neighbor_count = len(draft.plan.weights) - 1
+        attempt_id, _, client_index = upload.own_input
+        row = ROUND_ROW_STRUCT.pack(
+            upload.runtime.federation_id,
+            upload.caller.credential_generation or 0,
+            upload.sequence,
+            settings_generation,
+            bytes.fromhex(upload.digest),
+            attempt_id,
+            bytes.fromhex(model_digest),
+            client_index,
+            neighbor_count,
         )
-        records.append(record)
-    return await ledger.commit_all(records)
+        rows.append(row)
+    profiles = b"".join([upload.profile[:PROFILE_SIZE] for upload in uploads])
+    suffixes = {
+        index: suffix for index, upload in enumerate(uploads) if (suffix := upload.profile[PROFILE_SIZE:])
+    }
+    return RoundRecord([*placements], time.time(), b"".join(rows), *pack_plans(plans), profiles, suffixes)

@@ -1,13 +1,15 @@
 """Converts the rows of an export to the upload ids of this cluster."""
 
 from array import array
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
+from fedkin.ledger.client_row import ClientQueries
 from fedkin.ledger.history.queries import History
 from fedkin.ledger.rules.export_checks import describe_missing_uploads, list_input_ids, list_required_ids
-from fedkin.ledger.state import Client, ImportProgress, Model, Upload
+from fedkin.ledger.state import ClientRow, ImportProgress, Model, Upload
 
 
 def convert_rows(
@@ -16,8 +18,8 @@ def convert_rows(
     progress: ImportProgress,
     base_upload_id: int,
     models: list[Model],
-    clients: list[Client],
-) -> tuple[list[Model], list[Client]]:
+    clients: list[ClientRow],
+) -> tuple[list[Model], list[ClientRow]]:
     """An input whose receipt has expired gets the id 0, so that its lineage is expired here too.
 
     `history` must have the imported uploads. Run it in a thread.
@@ -43,7 +45,7 @@ def convert_rows(
     return [_convert_model(upload_ids, model) for model in models], clients
 
 
-def check_required_uploads(history: History, name: str, clients: list[Client]) -> None:
+def check_required_uploads(history: History, name: str, clients: Sequence[ClientQueries]) -> None:
     """Raise `ValueError` unless every client's model can be read or built. Run it in a thread."""
     for client in clients:
         if client.profile and not client.upload:
@@ -53,7 +55,7 @@ def check_required_uploads(history: History, name: str, clients: list[Client]) -
         raise ValueError(describe_missing_uploads(clients, missing_ids))
 
 
-def _replace_latest_upload(client: Client, upload: Upload | None, lost_ids: set[int]) -> None:
+def _replace_latest_upload(client: ClientRow, upload: Upload | None, lost_ids: set[int]) -> None:
     """If the bytes expired after the page was read, the client has changed, and a later page has it.
 
     Until then it has a profile without an upload. A client whose latest upload is lost has neither, and

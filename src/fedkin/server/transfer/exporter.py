@@ -1,10 +1,10 @@
 """Answers an export's requests. The node keeps no state for them, so each can go to another node."""
 
 import asyncio
-import itertools
 import time
 
 import msgspec
+import numpy as np
 from prometheus_client import Counter
 
 from fedkin.ledger.history.queries import History
@@ -88,7 +88,7 @@ class Exporter:
             federation.get_round_id(position),
             restore_point[1] if restore_point else time.time(),
             federation.settings,
-            cluster.upload_counts.get(name, 0),
+            federation.table.upload_count,
             len(federation.clients),
             lifecycle.restore_point,
             [],
@@ -231,7 +231,7 @@ class Exporter:
     async def _create_base(self, federation: Federation) -> ExportBase | None:
         replica, cluster = self._context.replica, self._context.state.cluster
         upload_count, backfill = (
-            cluster.upload_counts.get(federation.name, 0),
+            federation.table.upload_count,
             federation.lifecycle.pending_backfill,
         )
         if upload_count < MIN_BACKFILL_UPLOAD_COUNT and not backfill:
@@ -334,9 +334,9 @@ def _select_clients(
     federation: Federation, cursor: ExportCursor, round_id: int
 ) -> tuple[list[bytes], ExportCursor]:
     """Continue the pass over the clients. The next pass selects those that changed since this one began."""
-    candidates = itertools.islice(federation.clients_by_index, cursor.client_index, None)
-    changed = (client for client in candidates if client.changed_round_id >= cursor.min_round_id)
-    clients = list(itertools.islice(changed, ROWS_PER_PAGE))
+    round_ids = federation.table.columns["changed_round_id"][cursor.client_index :]
+    offsets = np.flatnonzero(round_ids >= cursor.min_round_id)[:ROWS_PER_PAGE].tolist()
+    clients = [federation.clients_by_index[cursor.client_index + offset].get_row() for offset in offsets]
     pass_round_id = cursor.pass_round_id if cursor.client_index else round_id
     if len(clients) == ROWS_PER_PAGE:
         next_cursor = ExportCursor(

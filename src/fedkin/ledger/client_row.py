@@ -1,0 +1,162 @@
+"""A client's state as objects: the form that backups, imports and readers use."""
+
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from fedkin.ledger.records import Blend
+from fedkin.protocol.admin import CredentialState
+from fedkin.protocol.messages import ClientStatus, Receipt
+
+_TOKEN_PREFIX_LENGTH = 12
+_MAX_RETIRED_TOKEN_COUNT = 8
+
+
+class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    upload_id: int
+    federation: str
+    client_id: str
+    sequence: int
+    round_id: int
+    """See `Federation.get_round_id`. An imported upload keeps its round id."""
+    digest: str
+    attempt_id: bytes
+    """Empty if the upload was imported after its bytes had expired."""
+    data_fragment_count: int
+    ordinal: int
+    """The federation's upload count, including this upload."""
+    received_at_s: float
+    target_mask: int = 0
+    parity_count: int = 0
+    holder_mask: int = 0
+    """The nodes whose fragments made the upload durable. The others need only their slices."""
+    gap_start: int = 0
+    """If not 0, the sequences from this one to below `sequence` were unused when the upload was applied."""
+
+    def get_receipt(self) -> Receipt:
+        return Receipt(self.client_id, self.sequence, self.round_id, self.digest)
+
+
+class Model(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    federation: str
+    client_id: str
+    version: int
+    round_id: int
+    """The position in this cluster's log."""
+    own_upload_id: int
+    blend: Blend
+    time_ms: int = 0
+    """Unix time of a model that was built after its upload's round. It is 0 before release 0.5.0."""
+
+    def get_upload_ids(self) -> list[int]:
+        return [self.own_upload_id, *memoryview(self.blend.neighbor_upload_ids).cast("q")]
+
+    def get_weights(self) -> list[float]:
+        return list(memoryview(self.blend.weights).cast("d"))
+
+
+class RestoreMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A client's state in the backup that was restored last."""
+
+    sequence: int
+    version: int
+    sequence_floor: int
+    next_sequence: int | None = None
+    closed_ranges: tuple[tuple[int, int], ...] = ()
+    """The gaps that `used_sequences` has dropped since. The last one covers all beyond the limit."""
+
+
+class ClientQueries:
+    """The methods that `ClientRow` and `Client` share."""
+
+    __slots__ = ()
+    if TYPE_CHECKING:
+        client_id: str
+        index: int
+        token_hash: str | None
+        credential_generation: int
+        used_sequences: tuple[int, ...]
+        upload: Upload | None
+        model: Model | None
+        profile: bytes
+        base_version: int
+        erased_sequence: int
+        has_erased_input: bool
+        restore_mark: RestoreMark | None
+        credential_time_ms: int
+        erased_time_ms: int
+        retired_token_prefixes: tuple[str, ...]
+        erasure_base_version: int
+
+    @property
+    def version(self) -> int:
+        return self.model.version if self.model else self.base_version
+
+    @property
+    def highest_sequence(self) -> int:
+        if self.upload:
+            return self.upload.sequence
+        return self.used_sequences[-1] - 1 if self.used_sequences else 0  # The upload is erased or lost.
+
+    @property
+    def needs_model(self) -> bool:
+        return self.upload is not None and (
+            self.model is None or self.model.own_upload_id != self.upload.upload_id or self.has_erased_input
+        )
+
+    @property
+    def first_unerased_version(self) -> int:
+        return (self.erasure_base_version or self.base_version) if self.erased_sequence else 0
+
+    def is_version_erased(self, version: int) -> bool:
+        return version < self.first_unerased_version
+
+    def has_retired_token(self, token_hash: str) -> bool:
+        return token_hash[:_TOKEN_PREFIX_LENGTH] in self.retired_token_prefixes
+
+    def get_credential(self) -> CredentialState:
+        return CredentialState(
+            self.credential_time_ms, self.credential_generation, self.token_hash, self.erased_time_ms
+        )
+
+    def get_status(self) -> ClientStatus:
+        if (mark := self.restore_mark) and mark.next_sequence is None:
+            highest_sequence = max(mark.sequence_floor, self.highest_sequence)
+            return ClientStatus(self.client_id, highest_sequence, self.version, self.highest_sequence)
+        floor = mark.sequence_floor if mark and mark.sequence_floor > self.highest_sequence else 0
+        return ClientStatus(self.client_id, self.highest_sequence, self.version, sequence_floor=floor)
+
+    def retire_token(self) -> None:
+        if self.token_hash:
+            prefixes = *self.retired_token_prefixes, self.token_hash[:_TOKEN_PREFIX_LENGTH]
+            self.retired_token_prefixes = prefixes[-_MAX_RETIRED_TOKEN_COUNT:]  # type: ignore[misc]
+
+
+class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
+    client_id: str
+    index: int
+    token_hash: str | None
+    credential_generation: int
+    used_sequences: tuple[int, ...] = ()
+    """See `fedkin.ledger.sequences`."""
+    upload: Upload | None = None
+    """The upload with the highest sequence."""
+    model: Model | None = None
+    profile: bytes = b""
+    changed_round_id: int = 0
+    base_version: int = 0
+    """The version that names the initial parameters. An erasure or a restore raises it."""
+    erased_sequence: int = 0
+    """The uploads up to this sequence are erased."""
+    has_erased_input: bool = False
+    """Whether `model` has an erased upload as an input. It must not be served then."""
+    restore_mark: RestoreMark | None = None
+    credential_time_ms: int = 0
+    """`Lifecycle.credential_time_ms` at the last change of the credential. It is 0 before release 0.3.0."""
+    erased_time_ms: int = 0
+    retired_token_prefixes: tuple[str, ...] = ()
+    """The beginnings of its last token hashes before the present one."""
+    erasure_base_version: int = 0
+    """The `base_version` from before an import raised it for a lost upload, which erases no lineage."""
+    max_late_sequence: int | None = None
+    """Unused."""
