@@ -128,7 +128,7 @@ def has_client_data(archive, client_id, payload_part):
         }
         for path in list_objects(archive, "segment"):
             data, segment = path.read_bytes(), segments[path.name]
-            rows = decode_block(data[segment.index_bytes : segment.head_bytes], SegmentRows)
+            rows = decode_block(data[segment.payload_bytes + segment.index_bytes :], SegmentRows)
             if payload_part in data or any(
                 MODEL_DECODER.decode(row).client_id == client_id for row in rows.models
             ):

@@ -18,6 +18,7 @@ from fedkin.server.backup.formats import (
     BackupId,
     ClientPage,
     Manifest,
+    Predecessor,
     Segment,
     create_object_name,
     decode_block,
@@ -26,14 +27,27 @@ from fedkin.server.backup.formats import (
 )
 
 
-def create_segment(payload_count, row_bytes):
-    return Segment(create_object_name(1, "segment"), 1, 2, 1, 2, payload_count, 1, 2, row_bytes, 0, 0.0)
+def create_segment(payload_count, row_bytes, payload_size_bytes=8):
+    return Segment(
+        create_object_name(1, "segment"),
+        1,
+        2,
+        1,
+        2,
+        payload_count,
+        payload_count * payload_size_bytes,
+        1,
+        2,
+        row_bytes,
+        0,
+        0.0,
+    )
 
 
 def test_damaged_manifest_is_rejected_and_a_forged_one_names_no_other_directory():
     manifest = Manifest(
         definition_name=create_object_name(1, "definition"),
-        payload_size_bytes=8,
+        predecessor=Predecessor(1, ExportBase(0, 5, 5, 5, []), 3, 7),
         after_upload_id=0,
         cursor=ExportCursor(),
         segments=[create_segment(1, 1)],
@@ -63,16 +77,16 @@ def test_directory_name_identifies_its_backup(name, origin_id):
 
 @pytest.mark.parametrize("payload_size_bytes", [100, 200_000])
 def test_merges_bound_the_object_count_and_the_rewritten_bytes(payload_size_bytes):
-    policy = CompactionPolicy(FederationSettings(), Retention(), [], 0.0, {}, 0, payload_size_bytes)
+    policy = CompactionPolicy(FederationSettings(), Retention(), [], 0.0, {}, 0)
     generator, segments, upload_count, rewritten_count = random.Random(0), [], 0, 0
     for _ in range(2000):
         upload_count += (count := generator.randint(1, 3))
-        segments.append(create_segment(count, 800 * count))
+        segments.append(create_segment(count, 800 * count, payload_size_bytes))
         for run in list(policy.iterate_rewrites(segments)):
             rewritten_count += (count := sum(each.payload_count for each in run))
             assert count * (payload_size_bytes + 800) <= MAX_SEGMENT_BYTES
             start = segments.index(run[0])
-            segments[start : start + len(run)] = [create_segment(count, 800 * count)]
+            segments[start : start + len(run)] = [create_segment(count, 800 * count, payload_size_bytes)]
     assert len(segments) <= 48 + 3 * upload_count * payload_size_bytes / MAX_SEGMENT_BYTES
     assert rewritten_count <= 5 * upload_count
 

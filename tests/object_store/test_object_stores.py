@@ -44,6 +44,35 @@ async def test_create_keeps_an_object_and_overwrite_replaces_it(store):
         assert await store.read_object(key) == b"third"
 
 
+async def test_stream_is_written_whole_or_not_at_all(store):
+    parts = [secrets.token_bytes(size) for size in (10, 2**20, 0, 3 * 2**20, 5)]
+
+    async def iterate_groups(error=None):
+        for part in parts:
+            yield [memoryview(part), b"-"]
+        if error:
+            raise error
+
+    with pytest.raises(KeyError):
+        await store.write_stream("a/failed", iterate_groups(KeyError()))
+    await store.write_stream("a/whole", iterate_groups())
+    assert await store.list_names("a") == ["whole"]
+    assert await store.read_object("a/whole") == b"-".join([*parts, b""])
+
+
+async def test_stream_fails_if_its_partial_file_is_removed(tmp_path):
+    store = open_store(tmp_path)
+
+    async def iterate_groups():
+        yield [bytes(2**20)]
+        await store.remove_partial_objects("a")
+        yield [b"end"]
+
+    with pytest.raises(ObjectStoreError):
+        await store.write_stream("a/b", iterate_groups())
+    assert await store.read_object("a/b") is None
+
+
 async def test_change_time_is_kept_by_a_refused_create(store):
     with pytest.raises(ObjectStoreError):
         await store.get_change_time_ns("a")

@@ -61,6 +61,9 @@ def verify_backup(file: Path) -> None:
     "--from-archive", "archived_name", metavar="NAME", help="Use this federation's continuous backup."
 )
 @click.option("--origin", "origin_id", metavar="ID", help="Choose among archived federations of one name.")
+@click.option(
+    "--previous", "previous_count", count=True, help="Use the archived backup before the latest. Repeatable."
+)
 @click.option("--replace", "replaces", is_flag=True, help="Delete the cluster's federation of that name.")
 @click.option("--accept-missing", is_flag=True, help="Treat uploads whose bytes FILE lacks as lost.")
 @pass_admin_client
@@ -69,6 +72,7 @@ def restore_backup(
     file: Path | None,
     archived_name: str | None,
     origin_id: str | None,
+    previous_count: int,
     replaces: bool,
     accept_missing: bool,
 ) -> None:
@@ -76,13 +80,20 @@ def restore_backup(
 
     Repeat the command to continue after an interruption.
     """
-    if file and not (archived_name or origin_id):
+    if file and not (archived_name or origin_id or previous_count):
         name = restore_federation(
             admin, file, replaces=replaces, accept_missing=accept_missing, on_progress=_print_progress
         )
     elif archived_name and not file:
         name = archived_name
-        restore_from_archive(admin, name, replaces=replaces, origin_id=origin_id, on_progress=_print_progress)
+        restore_from_archive(
+            admin,
+            name,
+            replaces=replaces,
+            origin_id=origin_id,
+            previous_count=previous_count,
+            on_progress=_print_progress,
+        )
     else:
         raise click.UsageError("Pass either FILE or --from-archive NAME.")
     click.echo(f"Restored federation {name}")

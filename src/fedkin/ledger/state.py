@@ -168,6 +168,8 @@ class Lifecycle(msgspec.Struct, array_like=True):
     is_fenced: bool = False
     """Whether the archive has caused the present suspension."""
     backfill: Backfill | None = None
+    last_backup: tuple[int, int, int] | None = None
+    """The claim index, upload id and position of the last confirmed manifest. It outlasts its chain."""
 
     @property
     def pending_backfill(self) -> Backfill | None:

@@ -6,7 +6,7 @@ import os
 import queue
 import secrets
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterable, Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +16,7 @@ from fedkin.object_store.store import DELETION_GROUP_SIZE, OPERATION_TIMEOUT_S, 
 from fedkin.protocol.files import sync_directory, sync_path, write_atomically
 
 _THREAD_COUNT = 4
+_MIN_WRITE_BYTES = 2**20
 
 Result = TypeVar("Result")
 
@@ -26,6 +27,7 @@ class DirectoryStore:
     def __init__(self, root: Path) -> None:
         self.url = str(root)
         self._root = root
+        self._synced_directories: set[Path] = set()
         self._operations = queue.SimpleQueue[tuple[Callable[[], Any], Future[Any]]]()
         # The process would wait at its exit for a thread of a `ThreadPoolExecutor` on a mount that hangs.
         for _ in range(_THREAD_COUNT):
@@ -36,6 +38,37 @@ class DirectoryStore:
 
     async def overwrite_object(self, key: str, content: bytes) -> None:
         await self._run_in_thread(lambda: write_atomically(self._create_parents(key), content))
+
+    async def write_stream(self, key: str, groups: AsyncIterable[Sequence[bytes | memoryview]]) -> None:
+        path, pending, offset = self._root / key, list[bytes | memoryview](), 0
+        temporary_path = _create_temporary_path(path)
+
+        def append_buffers(is_last: bool) -> int:
+            if not offset:
+                self._create_parents(key)
+            # Only the first write may create the file, since `remove_partial_objects` can delete it.
+            with temporary_path.open("r+b" if offset else "xb") as file:
+                file.seek(offset)
+                file.writelines(pending)
+                if is_last:
+                    file.flush()
+                    os.fsync(file.fileno())
+                    # Otherwise each upload would displace a fragment or a piece from the page cache.
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    temporary_path.replace(path)
+                    sync_directory(path.parent)
+                return file.tell()
+
+        try:
+            async for buffers in groups:
+                pending += buffers
+                if sum(map(len, pending)) >= _MIN_WRITE_BYTES:
+                    offset = await self._run_in_thread(lambda: append_buffers(is_last=False))
+                    pending.clear()
+            await self._run_in_thread(lambda: append_buffers(is_last=True))
+        except BaseException:
+            self._operations.put((temporary_path.unlink, Future()))
+            raise
 
     async def read_object(self, key: str) -> bytes | None:
         return await self._read_if_present((self._root / key).read_bytes)
@@ -69,12 +102,15 @@ class DirectoryStore:
         return sorted(name for name in names or () if not name.startswith("."))
 
     def _create_parents(self, key: str) -> Path:
-        directory = self._root
+        directory, path = self._root, self._root / key
+        if path.parent in self._synced_directories and path.parent.is_dir():
+            return path
         for name in key.split("/")[:-1]:
             (directory / name).mkdir(exist_ok=True)
             sync_directory(directory)
             directory /= name
-        return self._root / key
+        self._synced_directories.add(directory)
+        return path
 
     async def _read_if_present(self, read: Callable[[], Result]) -> Result | None:
         def read_or_check_root() -> Result | None:
@@ -94,6 +130,7 @@ class DirectoryStore:
                     future.set_result(operation())
                 except Exception as error:
                     future.set_exception(error)
+            del operation, future  # They refer to the content of an object.
 
     async def _run_in_thread(self, operation: Callable[[], Result]) -> Result:
         self._operations.put((operation, future := Future[Result]()))
@@ -112,9 +149,13 @@ def _delete_files(paths: list[Path]) -> None:
         sync_directory(directory)
 
 
+def _create_temporary_path(path: Path) -> Path:
+    return path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
+
+
 def _link_new_file(path: Path, content: bytes) -> bool:
     """`link` fails if `path` exists, unlike `rename`, and never exposes a partial file, unlike `O_EXCL`."""
-    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}.tmp")
+    temporary_path = _create_temporary_path(path)
     try:
         temporary_path.write_bytes(content)
         sync_path(temporary_path)

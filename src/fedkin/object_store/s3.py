@@ -1,6 +1,6 @@
 """An object store in an S3-compatible bucket. Credentials come from the `AWS_*` environment variables."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any
@@ -42,6 +42,14 @@ class S3Store:
     async def overwrite_object(self, key: str, content: bytes) -> None:
         with self._translate_errors():
             await self._client.put_async(key, content)
+
+    async def write_stream(self, key: str, groups: AsyncIterable[Sequence[bytes | memoryview]]) -> None:
+        """An interrupted multipart upload would keep its parts, where no erasure finds them."""
+        content = bytearray()
+        async for buffers in groups:
+            content += b"".join(buffers)
+        with self._translate_errors():
+            await self._client.put_async(key, memoryview(content), use_multipart=False)
 
     async def read_object(self, key: str) -> bytes | None:
         return await self._read_object(key, {})

@@ -1,6 +1,6 @@
 """The interface of an object store, and the check that an implementation keeps its contract."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterable, Sequence
 from typing import Protocol
 
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
@@ -27,6 +27,9 @@ class ObjectStore(Protocol):
 
     async def overwrite_object(self, key: str, content: bytes) -> None:
         """Write the object whether or not `key` exists."""
+
+    async def write_stream(self, key: str, groups: AsyncIterable[Sequence[bytes | memoryview]]) -> None:
+        """Write the buffers of all `groups` as one object, under a `key` that no other writer uses."""
 
     async def read_object(self, key: str) -> bytes | None:
         """Return the content, or None if the store exists and has no object `key`."""

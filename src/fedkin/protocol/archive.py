@@ -106,6 +106,11 @@ class BackupProgress(Struct, frozen=True, array_like=True):
     change_key: tuple[int, ...]
     is_complete: bool
     """Whether it has all old uploads and lineages too."""
+    upload_id: Counter = 0
+    position: Counter = 0
+    """The backup ends at this upload and this position."""
+    started_at_s: float = 0.0
+    """The ledger time of its first manifest."""
 
 
 class PendingChanges(Struct, frozen=True):

@@ -18,11 +18,13 @@ def restore_from_archive(
     *,
     replaces: bool = False,
     origin_id: str | None = None,
+    previous_count: int = 0,
     on_progress: ProgressCallback = lambda text: None,
 ) -> None:
     """Return once `resume_federation` can follow. The nodes go on with the older uploads and history.
 
     `replaces` deletes a federation of that name. `origin_id` chooses among unrelated ones in the archive.
+    `previous_count` skips that many of the latest backups.
     """
     status = admin.find_phase(name)
     is_started = status and ARCHIVE_SOURCE_MARKER in (status.source_id or "") and status.generation <= 1
@@ -32,7 +34,12 @@ def restore_from_archive(
             raise ConflictError(
                 f"federation {name!r} already exists in this cluster: pass --replace to delete it"
             )
-        route = add_query("archive-restore", replaces=replaced_id or None, origin_id=origin_id)
+        route = add_query(
+            "archive-restore",
+            replaces=replaced_id or None,
+            origin_id=origin_id,
+            previous=previous_count or None,
+        )
         admin.send_transfer_message("PUT", name, route, None, type(None))
     on_progress("The nodes are reading the clients and the inputs of their models")
     deadline, reported_errors = time.monotonic() + _ERROR_TIMEOUT_S, set[str]()

@@ -120,12 +120,16 @@ def apply_conflict(state: LedgerState, changes: Changes, record: ChainConflictRe
 def apply_manifest(state: LedgerState, changes: Changes, record: ManifestRecord) -> Verdict:
     federation = state.federations.get(record.federation)
     chain = federation.lifecycle.chain if federation else None
-    if not chain or (chain.origin_id, chain.first_index) != (record.origin_id, record.claim_index):
+    if not (federation and chain) or (chain.origin_id, chain.first_index) != (
+        record.origin_id,
+        record.claim_index,
+    ):
         return Verdict.UNKNOWN_TARGET
     if chain.backup == record.progress:
         return Verdict.DUPLICATE
     if record.expected_manifest_name != (chain.backup.manifest_name if chain.backup else ""):
         return Verdict.PREDECESSOR_CHANGED
     chain.backup = record.progress
+    federation.lifecycle.last_backup = record.claim_index, record.progress.upload_id, record.progress.position
     changes.federation_names.add(record.federation)
     return Verdict.APPLIED

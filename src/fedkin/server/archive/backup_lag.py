@@ -8,7 +8,8 @@ from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
 from fedkin.server.state.context import NodeContext
 
-_ARCHIVE_INTERVALS_PER_BACKUP = 10
+_ARCHIVE_INTERVALS_PER_BACKUP = 40
+"""It shortens the interval only in tests. A backup's cost for each federation is inverse to the interval."""
 _MIN_LAG_S = 0.001
 """The lag is 0 only if the backup lacks nothing, even if the writer's clock is ahead."""
 

@@ -47,6 +47,8 @@ class ArchiveService:
         self.archiver = Archiver(context, url, replica_check) if (url := context.config.archive) else None
         self.backup_lags = BackupLags(context)
         self.backup_error = ""
+        self.change_count = 0
+        """Of the applied records that can change which federations need a backup or a restore."""
         self.model_positions: dict[str, int] = {}
         """By federation, the position of the last model without a new upload, which no change key shows."""
         self._is_check_skipped = False
@@ -74,6 +76,7 @@ class ArchiveService:
             | BackfillModelsRecord,
         ):
             self.archiver.has_work.set()
+            self.change_count += 1
 
     async def wait_for_start_check(self) -> None:
         """Return once the archive, a serving peer or the operator vouches for this node's ledger.

@@ -27,7 +27,6 @@ class CompactionPolicy:
     clock_s: float
     erasures: Mapping[str, tuple[int, int]]
     erasure_count: int
-    payload_size_bytes: int
 
     def iterate_rewrites(self, segments: Sequence[Segment]) -> Iterator[Sequence[Segment]]:
         """Yield disjoint runs of consecutive segments, each of which is to become one."""
@@ -66,7 +65,7 @@ class CompactionPolicy:
         sizes: list[int] = []
         row_bytes = 0
         for segment in segments:
-            size_bytes = segment.uncompressed_bytes + segment.payload_count * self.payload_size_bytes
+            size_bytes = segment.uncompressed_bytes + segment.payload_bytes
             row_bytes += segment.uncompressed_bytes
             if sum(sizes) + size_bytes > MAX_SEGMENT_BYTES or row_bytes > _MAX_ROW_BYTES:
                 break

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from fedkin.protocol.transfer import FIRST_MODEL_KEY, BackfillCursor, ExportCurs
 from fedkin.protocol.upload_batches import PageSplitter
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.compaction import CompactionPolicy
-from fedkin.server.backup.directory import BackupDirectory, SegmentReader
+from fedkin.server.backup.directory import BackupDirectory
 from fedkin.server.backup.formats import (
     MAX_SEGMENT_BYTES,
     ClientPage,
@@ -25,10 +25,14 @@ from fedkin.server.backup.formats import (
     encode_block,
     encode_segment,
 )
+from fedkin.server.backup.predecessors import Conversion, find_predecessor
+from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.node import Node
 from fedkin.server.transfer.exporter import Exporter
 
 MAX_CONCURRENT_SEGMENT_COUNT = 4
+_MAX_READ_BYTES = 2 * 2**20
+"""Larger buffers would be mapped anew for each read, and then stay with the allocator of each thread."""
 
 
 class Draft:
@@ -51,20 +55,30 @@ class Draft:
 
     async def start_backup(self) -> None:
         definition = await self._exporter.get_definition(self._name, needs_all_rows=False)
-        base = definition.base
+        base, federation = definition.base, self._context.registry.get_runtime(self._name).federation
+        predecessor = await find_predecessor(self._directory, federation, self._number - 1) if base else None
+        if base and predecessor:
+            upload_id, position = Conversion(predecessor).get_base_end()
+            base = replace(
+                base,
+                after_upload_id=min(base.after_upload_id, upload_id),
+                upload_id=upload_id,
+                position=position,
+            )
         self.manifest = Manifest(
             definition_name=await self.write_value("definition", replace(definition, base=None)),
-            payload_size_bytes=self._context.registry.get_runtime(self._name).schema.size_bytes,
+            started_at_s=self._context.state.cluster.clock_s,
+            predecessor=predecessor,
             after_upload_id=base.after_upload_id if base else 0,
             cursor=base.create_cursor() if base else ExportCursor(),
             backfill_cursor=BackfillCursor(base.upload_id, base.position) if base else None,
         )
 
     async def write_value(self, kind: ObjectKind, value: object) -> str:
-        name = self._create_name(kind)
-        await self._directory.write_object(
-            name, await asyncio.to_thread(encode_block, msgspec.msgpack.encode(value))
-        )
+        async def iterate_buffers() -> AsyncIterator[list[bytes]]:
+            yield [await asyncio.to_thread(encode_block, msgspec.msgpack.encode(value))]
+
+        await self._directory.write_object(name := self._create_name(kind), iterate_buffers())
         return name
 
     async def delete_unlisted_objects(self) -> None:
@@ -97,6 +111,9 @@ class Draft:
             manifest.after_upload_id or manifest.backfill_cursor or manifest.list_segments()
         ):
             manifest.after_upload_id = page.uploads[0].upload_id - 1
+        for upload in page.required_uploads[-1:] + page.uploads[-1:]:
+            if not manifest.last_upload or upload.upload_id > manifest.last_upload[0]:
+                manifest.last_upload = upload.upload_id, upload.receipt
         manifest.required_segments += required
         manifest.segments += segments
         manifest.required_ids, manifest.cursor, manifest.summary = (
@@ -119,7 +136,7 @@ class Draft:
         manifest.backfill_cursor = page.next_cursor
         if page.rows.is_last:
             manifest.backfill_cursor, manifest.required_segments, manifest.required_ids = None, [], set()
-            manifest.cursor = replace(manifest.cursor, base_upload_id=0)
+            manifest.cursor, manifest.predecessor = replace(manifest.cursor, base_upload_id=0), None
 
     async def compact_segments(self, policy: CompactionPolicy, deadline: float) -> None:
         manifest = self.manifest
@@ -138,9 +155,9 @@ class Draft:
 
     async def _rewrite_segments(self, run: Sequence[Segment], policy: CompactionPolicy) -> list[Segment]:
         """It copies from the archive, which may have the only copy of an upload that the cluster has lost."""
-        merged = SegmentContent()
+        merged, readers = SegmentContent(), []
         for segment in run:
-            reader = SegmentReader(self._directory, segment, policy.payload_size_bytes)
+            reader = SegmentReader(self._directory, segment)
             content = await reader.read_rows()
             uploads, models = content.uploads, await asyncio.to_thread(policy.filter_models, content.models)
             kept_ids = {
@@ -155,37 +172,62 @@ class Draft:
             counts = len(content.uploads), segment.payload_count, len(content.models)
             if len(run) == 1 and (len(uploads), len(kept_ids), len(models)) == counts:
                 return [replace(segment, erasure_count=policy.erasure_count, checked_at_s=policy.clock_s)]
-            merged.payloads |= await reader.read_payloads(kept_ids)
-            if reader.damaged_uploads:
-                raise ArchiveContentError(f"a payload in the object {segment.name} differs from its digest")
+            readers.append((segment, reader, kept_ids))
             merged.uploads += uploads
             merged.models += models
-        return [await self._write_segment(merged)] if merged.uploads or merged.models else []
+
+        async def iterate_payloads() -> AsyncIterator[dict[int, memoryview]]:
+            for segment, reader, kept_ids in readers:
+                yield await reader.read_payloads(kept_ids)
+                if reader.damaged_uploads:
+                    raise ArchiveContentError(
+                        f"a payload in the object {segment.name} differs from its digest"
+                    )
+
+        return (
+            [await self._write_segment(merged, iterate_payloads())] if merged.uploads or merged.models else []
+        )
 
     async def _write_batches(self, batches: list[UploadBatch], models: list[bytes]) -> list[Segment]:
         """Afterwards, the `payloads` of each batch have their keys, but no bytes."""
+        size_bytes = self._context.registry.get_runtime(self._name).schema.size_bytes
+        read_count = max(1, _MAX_READ_BYTES // size_bytes)
 
-        async def write_group(group: list[UploadBatch]) -> Segment:
-            content = SegmentContent(models=models if group is groups[-1] else [])
-            async with self._slots:
-                for batch in group:
-                    upload_ids = [each.upload_id for each in batch.uploads if each.is_retained]
-                    payloads = (
-                        await self._exporter.read_payloads(self._name, upload_ids) if upload_ids else {}
+        async def iterate_payloads(group: list[UploadBatch]) -> AsyncIterator[dict[int, memoryview]]:
+            for batch in group:
+                upload_ids = [each.upload_id for each in batch.uploads if each.is_retained]
+                for start in range(0, len(upload_ids), read_count):
+                    payloads = await self._exporter.read_synced_payloads(
+                        self._name, upload_ids[start:][:read_count]
                     )
                     batch.payloads.update(dict.fromkeys(payloads))
-                    content.uploads += batch.uploads
-                    content.payloads |= {key: each for key, each in payloads.items() if each is not None}
-                return await self._write_segment(content)
+                    yield {key: each for key, each in payloads.items() if each is not None}
 
-        groups = list(_group_batches(batches, self.manifest.payload_size_bytes)) if batches or models else []
+        async def write_group(group: list[UploadBatch]) -> Segment:
+            uploads = [upload for batch in group for upload in batch.uploads]
+            content = SegmentContent(uploads, {}, models if group is groups[-1] else [])
+            async with self._slots:
+                return await self._write_segment(content, iterate_payloads(group))
+
+        groups = list(_group_batches(batches, size_bytes)) if batches or models else []
         return await gather_calls(map(write_group, groups), MAX_CONCURRENT_SEGMENT_COUNT - 1)
 
-    async def _write_segment(self, content: SegmentContent) -> Segment:
-        arguments = content, self.manifest.erasure_count, self._context.state.cluster.clock_s
-        segment, data = await asyncio.to_thread(encode_segment, self._create_name("segment"), *arguments)
-        await self._directory.write_object(segment.name, data)
-        return segment
+    async def _write_segment(
+        self, content: SegmentContent, payload_groups: AsyncIterator[dict[int, memoryview]]
+    ) -> Segment:
+        name, sizes, segments = self._create_name("segment"), dict[int, int](), []
+
+        async def iterate_buffers() -> AsyncIterator[Sequence[bytes | memoryview]]:
+            async for payloads in payload_groups:
+                sizes.update(zip(payloads, map(len, payloads.values()), strict=True))
+                yield list(payloads.values())
+            arguments = name, content, sizes, self.manifest.erasure_count, self._context.state.cluster.clock_s
+            segment, blocks = await asyncio.to_thread(encode_segment, *arguments)
+            segments.append(segment)
+            yield blocks
+
+        await self._directory.write_object(name, iterate_buffers())
+        return segments[0]
 
     def _create_name(self, kind: ObjectKind) -> str:
         self.written_names.add(name := create_object_name(self._number, kind))

@@ -22,11 +22,12 @@ from msgspec.structs import replace
 
 from fedkin.ledger.rules.imports import MODEL_DECODER
 from fedkin.protocol.archive import encode_origin_id
-from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
+from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (
     AgeMarks,
     BackfillCursor,
     Counter,
+    ExportBase,
     ExportCursor,
     ExportedUpload,
     ExportSummary,
@@ -62,7 +63,7 @@ class BackupId(NamedTuple):
 
 
 class Segment(Struct, frozen=True, array_like=True, gc=False):
-    """An object with a block of the uploads that have payloads, one of `SegmentRows`, and the payloads.
+    """An object with payloads, a block with their `SegmentIndex`, and a block with `SegmentRows`.
 
     So a restore can find and read single payloads without the history around them.
     """
@@ -74,8 +75,9 @@ class Segment(Struct, frozen=True, array_like=True, gc=False):
     last_position: Counter
     """Of its lineages. A range is 0 to 0 without rows."""
     payload_count: Size
+    payload_bytes: Size
     index_bytes: Size
-    head_bytes: Size
+    block_bytes: Size
     """Of both blocks."""
     uncompressed_bytes: Size
     """Of both blocks."""
@@ -85,10 +87,27 @@ class Segment(Struct, frozen=True, array_like=True, gc=False):
     """The ledger time at which its expired rows were last removed."""
 
 
+SegmentIndex: TypeAlias = list[tuple[ExportedUpload, Size]]
+"""The upload and the size of each payload."""
+
+
 class SegmentRows(Struct, frozen=True, array_like=True):
     uploads: list[ExportedUpload]
     """Those without payloads."""
     models: list[bytes]
+
+
+class Predecessor(Struct, frozen=True):
+    """An earlier backup with the rows up to the base of an incomplete one."""
+
+    claim_index: Counter
+    base: ExportBase
+    """The common rows, by the ids and positions of the earlier backup."""
+    id_offset: int = 0
+    import_position: Counter = 0
+    """Of the import that has converted the ids and positions. It is 0 if they are unchanged."""
+    last_number: Counter = 0
+    """If both backups share a directory, the objects up to this number are the earlier one's."""
 
 
 class Manifest(Struct, kw_only=True):
@@ -96,10 +115,14 @@ class Manifest(Struct, kw_only=True):
 
     format_version: Literal[1] = 1
     definition_name: ObjectName
-    payload_size_bytes: Annotated[int, Meta(gt=0, le=MAX_PAYLOAD_BYTES)]
+    history_id: str = ""
+    started_at_s: float = 0.0
+    """In ledger time."""
     after_upload_id: Counter
     cursor: ExportCursor
     summary: ExportSummary | None = None
+    last_upload: tuple[Counter, Receipt] | None = None
+    """With its id. A federation with this receipt descends from the backup, and so has all its uploads."""
     upload_ages: AgeMarks = []
     model_ages: AgeMarks = []
     upload_horizon: Counter = 0
@@ -115,6 +138,7 @@ class Manifest(Struct, kw_only=True):
     """The rows up to the base, in order."""
     backfill_cursor: BackfillCursor | None = None
     """None once `backfill_segments` is complete."""
+    predecessor: Predecessor | None = None
     required_segments: list[Segment] = []
     required_ids: set[int] = set()
     """Until then, the uploads up to the base that clients have required."""
@@ -174,11 +198,12 @@ def decode_block(block: bytes | memoryview, value_type: type[T]) -> T:
 
 
 def encode_segment(
-    name: str, content: SegmentContent, erasure_count: int, clock_s: float
-) -> tuple[Segment, bytes]:
-    uploads, payloads = content.uploads, content.payloads
-    indexed = [each for each in uploads if each.upload_id in payloads]
-    others = [replace(each, is_retained=False) for each in uploads if each.upload_id not in payloads]
+    name: str, content: SegmentContent, sizes: dict[int, int], erasure_count: int, clock_s: float
+) -> tuple[Segment, list[bytes]]:
+    """Return the blocks that follow the payloads. `sizes` has those by upload id, in their order."""
+    uploads, by_id = content.uploads, {each.upload_id: each for each in content.uploads}
+    indexed = [(by_id[upload_id], size_bytes) for upload_id, size_bytes in sizes.items()]
+    others = [replace(each, is_retained=False) for each in uploads if each.upload_id not in sizes]
     parts = [msgspec.msgpack.encode(each) for each in (indexed, SegmentRows(others, content.models))]
     index_block, rows_block = (encode_block(each, compression_level=1) for each in parts)
     positions = [MODEL_DECODER.decode(row).round_id for row in content.models[:1] + content.models[-1:]] or [
@@ -191,10 +216,11 @@ def encode_segment(
         positions[0],
         positions[-1],
         len(indexed),
+        sum(sizes.values()),
         len(index_block),
         len(index_block) + len(rows_block),
         sum(map(len, parts)),
         erasure_count,
         clock_s,
     )
-    return segment, b"".join([index_block, rows_block, *(payloads[each.upload_id] for each in indexed)])
+    return segment, [index_block, rows_block]

@@ -1,6 +1,7 @@
 """Feeds an import from a continuous backup. Its progress is in the ledger, so any node can continue it."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -30,8 +31,10 @@ from fedkin.protocol.transfer import (
 )
 from fedkin.protocol.upload_batches import split_uploads
 from fedkin.server.archive.objects import ArchiveContentError
-from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, SegmentReader, list_backups
+from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, list_backups
 from fedkin.server.backup.formats import BackupId, ClientPage, Manifest, Segment, SegmentContent
+from fedkin.server.backup.predecessors import BackfillSegment, find_source_backup, list_backfill_segments
+from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
@@ -47,9 +50,14 @@ _logger = structlog.get_logger()
 
 
 async def start_restore(
-    node: Node, store: ObjectStore, name: str, origin_id: str, replaced_history_id: str
+    node: Node,
+    store: ObjectStore,
+    name: str,
+    origin_id: str,
+    replaced_history_id: str,
+    skipped_count: int = 0,
 ) -> None:
-    """Create the import of the last owner's backup. A `Restorer` on one of the nodes then feeds it."""
+    """Create the import of the latest backup but `skipped_count`. A `Restorer` on one node then feeds it."""
     backup_ids = [
         each
         for each in await list_backups(store)
@@ -59,9 +67,11 @@ async def start_restore(
         raise ConflictError(
             f"the archive has several federations {name!r}: pass --origin with one of {', '.join(origin_ids)}"
         )
+    backup_count = 0
     for backup_id in reversed(backup_ids):
         directory = BackupDirectory(store, backup_id)
-        if manifest := await directory.find_latest_manifest():
+        manifest = await directory.find_latest_manifest()
+        if manifest and (backup_count := backup_count + 1) > skipped_count:
             definition = await directory.read_value(manifest.definition_name, ExportDefinition)
             source_id = (
                 definition.source_id + ARCHIVE_SOURCE_MARKER + backup_id.format_name().removeprefix(name)
@@ -69,17 +79,22 @@ async def start_restore(
             definition = replace(definition, name=name, source_id=source_id, base=None)
             await Importer(node).start_import(definition, replaced_history_id, _create_precondition())
             return
+    if backup_count:
+        raise NotFoundError(
+            f"the archive {store.url} has {backup_count - 1} previous backups of federation {name!r}, "
+            f"expected at least {skipped_count}"
+        )
     raise NotFoundError(f"the archive {store.url} has no backup of federation {name!r}")
 
 
 def find_restored_backup(federation: Federation) -> BackupId | None:
     """Return the backup from which the federation still has to import."""
     lifecycle = federation.lifecycle
-    if not (lifecycle.imported and (lifecycle.phase == "importing" or lifecycle.pending_backfill)):
-        return None
-    suffix = lifecycle.imported.source_id.partition(ARCHIVE_SOURCE_MARKER)[2]
-    backup_id = BackupId.parse_name(federation.name + suffix)
-    return backup_id if backup_id and backup_id.federation == federation.name else None
+    return (
+        find_source_backup(federation)
+        if lifecycle.phase == "importing" or lifecycle.pending_backfill
+        else None
+    )
 
 
 class Restorer:
@@ -101,12 +116,14 @@ class Restorer:
             await self._import_clients()
             return
         manifest = await self._read_manifest()
-        for segment in (*manifest.backfill_segments, *manifest.segments):
+        segments = deque(await list_backfill_segments(self._directory, manifest))
+        while segments:  # Each reader is released with its content.
             if not is_assigned():
                 return
-            await self._import_segment(manifest, segment)
-        await self._importer.import_rows(self._name, self._source_id, BackfillRows([], 0, is_last=True))
-        _logger.info("backfill_finished", federation=self._name, had_all_rows=not manifest.backfill_cursor)
+            await self._import_segment(manifest, segments.popleft())
+        rows = BackfillRows([], self._get_backfill().base.position, is_last=True)
+        await self._importer.import_rows(self._name, self._source_id, rows)
+        _logger.info("backfill_finished", federation=self._name)
 
     async def _import_clients(self) -> None:
         manifest, importer = await self._read_manifest(), Importer(self._node)
@@ -157,7 +174,7 @@ class Restorer:
 
     async def _import_required_uploads(self, manifest: Manifest, required_ids: NDArray[np.int64]) -> set[int]:
         """Return the ids of those whose payloads the backup lacks."""
-        backfill, size_bytes = self._get_backfill(), manifest.payload_size_bytes
+        backfill = self._get_backfill()
         missing_ids = set(
             np.setdiff1d(required_ids, np.frombuffer(backfill.required_source_ids, np.int64)).tolist()
         )
@@ -173,7 +190,7 @@ class Restorer:
         async def import_segments() -> None:
             content = SegmentContent()
             while segments:
-                reader = SegmentReader(self._directory, segments.pop(), size_bytes)
+                reader = SegmentReader(self._directory, segments.pop())
                 try:
                     uploads, payloads = await reader.read_index(), await reader.read_payloads(missing_ids)
                 except ArchiveContentError:
@@ -184,10 +201,10 @@ class Restorer:
                 ]
                 content.payloads |= payloads
                 missing_ids.difference_update(payloads)
-                if len(content.payloads) * size_bytes >= MAX_BATCH_PAYLOAD_BYTES // 2:
-                    await self._import_uploads(content, size_bytes, "required")
+                if sum(map(len, content.payloads.values())) >= MAX_BATCH_PAYLOAD_BYTES // 2:
+                    await self._import_uploads(content, "required")
                     content = SegmentContent()
-            await self._import_uploads(content, size_bytes, "required")
+            await self._import_uploads(content, "required")
 
         add_segments(manifest)
         await gather_calls(import_segments() for _ in range(_CONCURRENT_READER_COUNT))
@@ -208,11 +225,11 @@ class Restorer:
                         upload.upload_id, upload.get_receipt(), upload.ordinal, upload.received_at_s, True
                     )
                 )
-        await self._import_uploads(lost, 1, "required")
+        await self._import_uploads(lost, "required")
         return list(map(msgspec.msgpack.encode, clients))
 
-    async def _import_segment(self, manifest: Manifest, segment: Segment) -> None:
-        backfill = self._get_backfill()
+    async def _import_segment(self, manifest: Manifest, reader: BackfillSegment) -> None:
+        backfill, segment = self._get_backfill(), reader.ranges
         base, after_position = backfill.base, max(backfill.last_source_position, manifest.history_horizon)
         has_uploads = (
             backfill.last_source_upload_id < segment.last_upload_id
@@ -222,10 +239,11 @@ class Restorer:
             segment.last_position <= after_position or segment.first_position > base.position
         ):
             return
-        reader = SegmentReader(self._directory, segment, manifest.payload_size_bytes)
         try:
             content = await reader.read_rows()
-            content.uploads = [each for each in content.uploads if each.upload_id <= base.upload_id]
+            content.uploads = [
+                each for each in content.uploads if base.after_upload_id < each.upload_id <= base.upload_id
+            ]
             retained_ids = (each.upload_id for each in content.uploads if each.is_retained)
             content.payloads = await reader.read_payloads(
                 {
@@ -235,7 +253,7 @@ class Restorer:
                 }
             )
         except ArchiveContentError as error:
-            if segment.name not in (await self._read_manifest()).list_object_names():
+            if not await reader.is_listed():
                 raise
             _logger.error("backup_damaged", federation=self._name, cause=str(error))
             return
@@ -264,14 +282,12 @@ class Restorer:
                 ]
 
         await asyncio.to_thread(select_rows)
-        await self._import_uploads(content, manifest.payload_size_bytes, "backfill")
+        await self._import_uploads(content, "backfill")
         if content.models:  # The next segment can have further lineages of the last position.
             rows = BackfillRows(content.models, min(segment.last_position, base.position) - 1, is_last=False)
             await self._importer.import_rows(self._name, self._source_id, rows)
 
-    async def _import_uploads(
-        self, content: SegmentContent, payload_size_bytes: int, kind: BatchKind
-    ) -> None:
+    async def _import_uploads(self, content: SegmentContent, kind: BatchKind) -> None:
         """A retained upload without a payload is imported as lost."""
 
         async def import_batch(batch: UploadBatch) -> None:
@@ -281,6 +297,7 @@ class Restorer:
                 await self._importer.import_uploads(self._name, self._source_id, batch)
 
         after_id = self._get_backfill().last_source_upload_id
+        payload_size_bytes = max(map(len, content.payloads.values()), default=1)
         uploads = sorted(
             (each for each in content.uploads if each.upload_id > after_id), key=lambda each: each.upload_id
         )

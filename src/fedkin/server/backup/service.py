@@ -2,8 +2,10 @@
 
 import asyncio
 import functools
+import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import structlog
@@ -16,12 +18,14 @@ from fedkin.protocol.errors import FedkinError
 from fedkin.server.archive.backup_lag import get_backup_chain, get_backup_interval_s
 from fedkin.server.backup.draft import MAX_CONCURRENT_SEGMENT_COUNT
 from fedkin.server.backup.formats import BackupId
-from fedkin.server.backup.obsolete_backups import delete_obsolete_backups
+from fedkin.server.backup.obsolete_backups import ObsoleteBackups
 from fedkin.server.backup.restorer import Restorer, find_restored_backup
 from fedkin.server.backup.writer import BackupWriter
 from fedkin.server.node import Node
 
 _MAX_POLL_INTERVAL_S = 1.0
+_LISTINGS_PER_INTERVAL = 4
+"""Of the jobs and the lags, which cost time for each federation. A change of the ownership adds one."""
 _MAX_CONCURRENT_WRITER_COUNT = 64
 """A writer spends most of its time waiting for the next checkpoint."""
 _MAX_CONCURRENT_RESTORE_COUNT = 4
@@ -36,6 +40,17 @@ class _Job(NamedTuple):
 
     backup_id: BackupId | None = None
     is_restore: bool = False
+
+
+@dataclass
+class _Schedule:
+    run_step: Callable[[], Awaitable[bool]]
+    """It returns whether the next step is due at once."""
+    is_idle: Callable[[], bool] = lambda: False
+    due_time: float = 0.0
+    generation: int = 0
+    """Of the federation, when the jobs were last listed."""
+    is_running: bool = False
 
 
 async def run_backups(node: Node) -> None:
@@ -56,64 +71,84 @@ class BackupService:
         self._writer_slots = asyncio.Semaphore(_MAX_CONCURRENT_WRITER_COUNT)
         self._restore_slots = [asyncio.Semaphore(_MAX_CONCURRENT_RESTORE_COUNT) for _ in range(2)]
         self._assigned_jobs: set[_Job] = set()
-        self._steps: dict[_Job, Callable[[], Awaitable[bool]]] = {}
-        """A step returns whether the next one is due at once."""
-        self._due_times: dict[_Job, tuple[float, int]] = {}
-        """The monotonic time of the next step, which holds while the federation has this generation."""
-        self._running_jobs: set[_Job] = set()
+        self._schedules: dict[_Job, _Schedule] = {}
         self._errors: dict[_Job, tuple[str, float]] = {}
+        self._listing_key: tuple[object, ...] = ()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(self._poll_interval_s)
-                self._node.archive.backup_lags.update_lags()
-                self._assigned_jobs = self._list_assigned_jobs()
-                for job in self._steps.keys() - self._assigned_jobs - self._running_jobs:
-                    del self._steps[job], self._due_times[job]
-                    self._errors.pop(job, None)
-                for job in self._assigned_jobs - self._running_jobs:
-                    due_time, generation = self._due_times.get(job, (0.0, 0))
-                    if time.monotonic() >= due_time or generation != self._get_generation(job):
-                        self._running_jobs.add(job)
-                        tasks.create_task(self._run_step(job))
+                self._update_schedules()
+                now = time.monotonic()
+                for job, schedule in self._schedules.items():
+                    if now >= schedule.due_time and not schedule.is_running and job in self._assigned_jobs:
+                        schedule.due_time = self._get_next_due_time(job, now)
+                        if not schedule.is_idle():
+                            schedule.is_running = True
+                            tasks.create_task(self._run_step(job, schedule))
                 # A retry that has run for longer is advancing.
                 errors = (
                     text
                     for text, failed_at in self._errors.values()
-                    if time.monotonic() < failed_at + 2 * OPERATION_TIMEOUT_S
+                    if now < failed_at + 2 * OPERATION_TIMEOUT_S
                 )
                 self._node.archive.backup_error = next(errors, "")
 
-    async def _run_step(self, job: _Job) -> None:
-        due_time, generation = time.monotonic() + self._interval_s, self._get_generation(job)
-        if job not in self._steps:
-            self._steps[job] = self._create_step(job)
+    def _update_schedules(self) -> None:
+        archive, node_indexes = self._node.archive, self._list_usable_nodes()
+        key = (
+            archive.change_count,
+            node_indexes,
+            time.monotonic() * _LISTINGS_PER_INTERVAL // self._interval_s,
+        )
+        if key == self._listing_key:
+            return
+        archive.backup_lags.update_lags()
+        self._listing_key, self._assigned_jobs = key, self._list_assigned_jobs(node_indexes)
+        for job in self._schedules.keys() - self._assigned_jobs:
+            if not self._schedules[job].is_running:
+                del self._schedules[job]
+                self._errors.pop(job, None)
+        for job in self._assigned_jobs:
+            if not (schedule := self._schedules.get(job)):
+                schedule = self._schedules[job] = self._create_schedule(job)
+            if schedule.generation != (generation := self._get_generation(job)):
+                schedule.due_time, schedule.generation = 0.0, generation
+
+    def _get_next_due_time(self, job: _Job, now: float) -> float:
+        """Each job has its own offset in the interval, so that the steps of many do not coincide."""
+        offset_s = hash(job) % 1024 / 1024 * self._interval_s
+        return offset_s + self._interval_s * (math.floor((now - offset_s) / self._interval_s) + 1)
+
+    async def _run_step(self, job: _Job, schedule: _Schedule) -> None:
         try:
-            due_time = 0.0 if await self._steps[job]() else due_time
+            if await schedule.run_step():
+                schedule.due_time = 0.0
             self._errors.pop(job, None)
         except (FedkinError, *VALIDATION_ERRORS) as error:
             name = job.backup_id.federation if job.backup_id else None
-            due_time = time.monotonic() + (self._interval_s / 4 if job in self._errors else 0.0)
+            schedule.due_time = time.monotonic() + (self._interval_s / 4 if job in self._errors else 0.0)
             if job not in self._errors:
                 _logger.warning("backup_step_failed", federation=name, cause=str(error))
             self._errors[job] = (
                 (f"{name}: {error}" if name else str(error))[:_MAX_ERROR_LENGTH],
                 time.monotonic(),
             )
-        self._due_times[job] = due_time, generation
-        self._running_jobs.remove(job)
+        schedule.is_running = False
 
-    def _create_step(self, job: _Job) -> Callable[[], Coroutine[None, None, bool]]:
+    def _create_schedule(self, job: _Job) -> _Schedule:
         if not job.backup_id:
-            return self._delete_backups
+            return _Schedule(
+                functools.partial(self._delete_backups, ObsoleteBackups(self._context, self._store))
+            )
         if job.is_restore:
-            return functools.partial(self._restore_backup, job.backup_id)
+            return _Schedule(functools.partial(self._restore_backup, job.backup_id))
         writer = BackupWriter(self._node, self._store, job.backup_id, self._segment_slots)
-        return functools.partial(self._extend_backup, writer)
+        return _Schedule(functools.partial(self._extend_backup, writer), writer.is_idle)
 
-    async def _delete_backups(self) -> bool:
-        await delete_obsolete_backups(self._context, self._store)
+    async def _delete_backups(self, backups: ObsoleteBackups) -> bool:
+        await backups.delete_backups()
         return False
 
     async def _extend_backup(self, writer: BackupWriter) -> bool:
@@ -121,8 +156,8 @@ class BackupService:
             return await writer.extend_backup()
 
     async def _restore_backup(self, backup_id: BackupId) -> bool:
-        federation = self._context.registry.get_runtime(backup_id.federation).federation
-        if find_restored_backup(federation) == backup_id:
+        federation = self._context.state.federations.get(backup_id.federation)
+        if federation and find_restored_backup(federation) == backup_id:
             restorer = Restorer(self._node, self._store, backup_id, federation)
             async with self._restore_slots[federation.lifecycle.phase == "importing"]:
                 await restorer.restore_backup(lambda: _Job(backup_id, is_restore=True) in self._assigned_jobs)
@@ -133,16 +168,18 @@ class BackupService:
         federation = self._context.state.federations.get(job.backup_id.federation) if job.backup_id else None
         return federation.lifecycle.generation if federation else 0
 
-    def _list_assigned_jobs(self) -> set[_Job]:
-        """Rendezvous hashing moves only the jobs of a node that fails or returns."""
-        state, own_index = self._context.state, self._context.config.node_index
-        node_indexes = [
+    def _list_usable_nodes(self) -> tuple[int, ...]:
+        return tuple(
             index
             for index, status in self._context.peers.get_serving_nodes().items()
             if status.has_quorum
             and status.archive_id
             and not (status.archive_error or status.has_history_gap)
-        ]
+        )
+
+    def _list_assigned_jobs(self, node_indexes: tuple[int, ...]) -> set[_Job]:
+        """Rendezvous hashing moves only the jobs of a node that fails or returns."""
+        state, own_index = self._context.state, self._context.config.node_index
         if own_index not in node_indexes:
             return set()
         jobs = (
@@ -153,11 +190,10 @@ class BackupService:
                 jobs.append(_Job(BackupId(name, chain.origin_id, chain.first_index)))
             if backup_id := find_restored_backup(federation):
                 jobs.append(_Job(backup_id, is_restore=True))
-        candidates = tuple(node_indexes)
         return {
             job
             for job in jobs
-            if choose_node(job.backup_id.federation if job.backup_id else "", candidates) == own_index
+            if choose_node(job.backup_id.federation if job.backup_id else "", node_indexes) == own_index
         }
 
 

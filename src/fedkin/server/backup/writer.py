@@ -9,6 +9,7 @@ from fedkin.ledger.archive_state import Chain
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ManifestRecord
 from fedkin.ledger.rules import ages
+from fedkin.ledger.rules.retention import get_expiry_interval_s
 from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import BackupProgress
@@ -20,6 +21,7 @@ from fedkin.server.backup.directory import BackupDirectory, MissingObjectError
 from fedkin.server.backup.draft import Draft, list_rewrites
 from fedkin.server.backup.formats import BackupId, ClientPage, Manifest, get_object_number
 from fedkin.server.node import Node
+from fedkin.server.state.phases import get_history_id
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 
 _MAX_ROWS_PER_CLIENT = 4
@@ -39,12 +41,20 @@ class BackupWriter:
         self._slots = slots
         self._confirmed_name: str | None = None
         self._confirmed_object_names: set[str] = set()
+        self._inherited_number = 0
+        """The objects up to this number belong to the predecessor of the confirmed manifest."""
         self._draft: Draft | None = None
         """The successor of the manifest `_confirmed_name`."""
         self._needs_listing = True
+        self._idle_key: tuple[object, ...] = ()
+
+    def is_idle(self) -> bool:
+        """Return True if `extend_backup` would find nothing to do. It costs far less."""
+        return bool(self._idle_key) and self._idle_key == self._get_work_key()
 
     async def extend_backup(self) -> bool:
         """Write a manifest if there is anything to do. Return whether work remains. Raises `FedkinError`."""
+        self._idle_key, work_key = (), self._get_work_key()
         try:
             draft = await self._load_draft()
             federation, chain = self._get_federation()
@@ -61,6 +71,7 @@ class BackupWriter:
                 and not draft.written_names
                 and not await self._has_maintenance(draft.manifest)
             ):
+                self._idle_key = () if self._needs_listing else work_key
                 return False
             await draft.delete_unlisted_objects()
             # First, since the clients of an earlier page can require a payload that has expired by now.
@@ -70,6 +81,20 @@ class BackupWriter:
             _logger.error("backup_damaged", federation=self._id.federation, cause=str(error))
             self._draft = None  # The next draft starts anew, and its manifest replaces all objects.
             return True
+
+    def _get_work_key(self) -> tuple[object, ...]:
+        """It changes with everything that can cause work."""
+        state = self._context.state
+        if not (federation := state.federations.get(self._id.federation)):
+            return ()
+        lifecycle = federation.lifecycle
+        return (
+            get_change_key(state, federation),
+            lifecycle.chain and lifecycle.chain.backup,
+            lifecycle.pending_backfill is None,
+            self._node.archive.model_positions.get(federation.name),
+            state.cluster.clock_s // get_expiry_interval_s(federation.settings),
+        )
 
     async def _load_draft(self) -> Draft:
         progress = self._get_federation()[1].backup
@@ -96,7 +121,9 @@ class BackupWriter:
 
     def _continue_manifest(self, name: str, manifest: Manifest) -> None:
         self._confirmed_name, self._confirmed_object_names = name, manifest.list_object_names()
-        self._draft = self._create_draft()
+        inherited_number = manifest.predecessor.last_number if manifest.predecessor else 0
+        self._needs_listing |= inherited_number != self._inherited_number
+        self._draft, self._inherited_number = self._create_draft(), inherited_number
         self._draft.manifest = manifest
 
     async def _compare_listing(self) -> None:
@@ -106,7 +133,7 @@ class BackupWriter:
             raise MissingObjectError(f"the object {min(missing_names)} is missing")
         unlisted_names = names - self._confirmed_object_names
         await self._directory.delete_objects(
-            each for each in unlisted_names if get_object_number(each) <= number
+            each for each in unlisted_names if self._inherited_number < get_object_number(each) <= number
         )
         await self._directory.remove_partial_objects()
         self._needs_listing = any(get_object_number(each) > number for each in unlisted_names)
@@ -147,6 +174,7 @@ class BackupWriter:
             upload_horizon = self._get_federation()[0].retention.upload_horizon
             client_rows = await draft.copy_page()
         cluster, federation = context.state.cluster, self._get_federation()[0]
+        manifest.history_id = get_history_id(context.config.cluster_id, context.state, federation)
         manifest.upload_ages = ages.list_upload_ages(cluster, federation)
         manifest.model_ages = ages.list_model_ages(cluster, federation)
         manifest.upload_horizon, manifest.history_horizon = (
@@ -157,7 +185,15 @@ class BackupWriter:
         if await self._node.archive.wait_until_archived(name, COMPLETION_TIMEOUT_S) != "archived":
             raise UnavailableError(f"a change of federation {name!r} is not archived yet")
         manifest_name = await draft.write_value("manifest", ClientPage(client_rows, manifest))
-        progress = BackupProgress(manifest_name, time_s, change_key, manifest.backfill_cursor is None)
+        progress = BackupProgress(
+            manifest_name,
+            time_s,
+            change_key,
+            manifest.backfill_cursor is None,
+            manifest.cursor.upload_id,
+            manifest.cursor.model_position,
+            manifest.started_at_s,
+        )
         record = ManifestRecord(
             name, self._id.origin_id, self._id.claim_index, self._confirmed_name or "", progress
         )
@@ -185,7 +221,6 @@ class BackupWriter:
             cluster.clock_s,
             manifest.erasures,
             manifest.erasure_count,
-            manifest.payload_size_bytes,
         )
 
     def _get_federation(self) -> tuple[Federation, Chain]:

@@ -38,14 +38,25 @@ class ArchiveRoutes:
         _logger.info("phase_changed", federation=name, phase="active", is_rehearsal=body.is_rehearsal)
         return create_json_response(result)
 
-    @route("PUT", FEDERATION_PATH + "/archive-restore", "admin", None, query=("replaces", "origin_id"))
+    @route(
+        "PUT",
+        FEDERATION_PATH + "/archive-restore",
+        "admin",
+        None,
+        query=("replaces", "origin_id", "previous"),
+    )
     async def start_archive_restore(self, request: Request) -> Response:
         """Let the nodes import a federation from its continuous backup. It is suspended once it can serve."""
         if not (archiver := self._archive.archiver):
             raise ConflictError("this cluster has no archive: name it with 'fedkin cluster archive set'")
         origin_id, replaced_id = (request.parameters.get(key, "") for key in ("origin_id", "replaces"))
         await start_restore(
-            self._node, archiver.objects.store, request.get_name("federation"), origin_id, replaced_id
+            self._node,
+            archiver.objects.store,
+            request.get_name("federation"),
+            origin_id,
+            replaced_id,
+            request.get_integer("previous"),
         )
         return Response(b"", status=204)
 

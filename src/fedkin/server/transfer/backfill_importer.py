@@ -11,7 +11,7 @@ from fedkin.ledger.rules.export_checks import decode_models
 from fedkin.ledger.rules.imports import remove_erased_models
 from fedkin.ledger.state import Backfill, Federation, Model
 from fedkin.protocol.errors import ConflictError
-from fedkin.protocol.transfer import BackfillRows, UploadBatch
+from fedkin.protocol.transfer import BackfillRows, ExportBase, UploadBatch
 from fedkin.server.node import Node
 from fedkin.server.transfer.import_steps import (
     commit_import_record,
@@ -64,7 +64,12 @@ class BackfillImporter:
         history = lifecycle.history_key
         with reject_invalid():
             models = await asyncio.to_thread(
-                _convert_models, name, backfill, lifecycle.import_position, rows.models
+                convert_models,
+                name,
+                backfill.base,
+                backfill.id_offset,
+                lifecycle.import_position,
+                rows.models,
             )
         groups = await asyncio.to_thread(list, encode_rows(remove_erased_models(federation, models)))
         records = [BackfillModelsRecord(name, group, 0, False, history) for group in groups or [[]]]
@@ -85,13 +90,15 @@ class BackfillImporter:
         return federation, backfill
 
 
-def _convert_models(name: str, backfill: Backfill, import_position: int, rows: list[bytes]) -> list[Model]:
+def convert_models(
+    name: str, base: ExportBase, id_offset: int, import_position: int, rows: list[bytes]
+) -> list[Model]:
     """An input outside the base gets the id 0, as one whose receipt has expired."""
-    models, base, marks = decode_models(name, rows), backfill.base, list_position_marks(backfill.base)
+    models, marks = decode_models(name, rows), list_position_marks(base)
     neighbor_ids = np.frombuffer(b"".join(model.blend.neighbor_upload_ids for model in models), np.int64)
     upload_ids = np.append(np.array([model.own_upload_id for model in models], np.int64), neighbor_ids)
     is_in_base = (upload_ids > base.after_upload_id) & (upload_ids <= base.upload_id)
-    upload_ids = np.where(is_in_base, upload_ids + backfill.id_offset, 0)
+    upload_ids = np.where(is_in_base, upload_ids + id_offset, 0)
     data, end, converted = upload_ids[len(models) :].tobytes(), 0, []
     for model, own_id in zip(models, upload_ids[: len(models)].tolist(), strict=True):
         start, end = end, end + len(model.blend.neighbor_upload_ids)

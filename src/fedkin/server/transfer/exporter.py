@@ -186,6 +186,10 @@ class Exporter:
         size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
         if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
             raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
+        return await self.read_synced_payloads(name, upload_ids)
+
+    async def read_synced_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview | None]:
+        """As `read_payloads`, for uploads of a page that this node has read, so without a read barrier."""
         found = await asyncio.to_thread(self._context.replica.find_uploads, upload_ids, name)
         uploads = [each for each in found if each.federation == name and self._context.is_retained(each)]
         results = zip(uploads, await self._node.reader.read_payloads(uploads), strict=True)

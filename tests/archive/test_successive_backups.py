@@ -1,0 +1,130 @@
+"""A new backup of a federation loses nothing that an earlier one has."""
+
+import sys
+from contextlib import contextmanager
+
+from fedkin.client.admin.audit import audit_uploads
+from fedkin.cluster.local.node_process import wait_until
+from fedkin.testing import LocalCluster
+from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request
+from tests.archive.test_continuous_backup import (
+    SETTINGS,
+    list_objects,
+    restore_archive,
+    sync_until_done,
+    wait_for_backfill,
+    wait_for_backup,
+)
+from tests.transfer.commands import resume_federation, run_command
+from tests.transfer.long_histories import create_long_history, open_client, read_history
+
+# Every backup has a backfill, which stops after its first few rows while the archive has the file `stall`.
+NODE_SCRIPT = """
+import asyncio, pathlib
+from fedkin.cli import main
+from fedkin.server.archive import backup_lag
+from fedkin.server.backup.draft import Draft
+from fedkin.server.transfer import exporter
+exporter.MIN_BACKFILL_UPLOAD_COUNT, exporter.ROWS_PER_PAGE = 1, 50
+backup_lag._ARCHIVE_INTERVALS_PER_BACKUP = 5
+async def copy_page_or_stall(draft, cursor, copy_page=Draft.copy_backfill_page):
+    if cursor.upload_id and pathlib.Path(draft._context.config.archive, "stall").exists():
+        await asyncio.sleep(0.1)
+    else:
+        await copy_page(draft, cursor)
+Draft.copy_backfill_page = copy_page_or_stall
+main()
+"""
+SYNC_COUNT = 4
+
+
+@contextmanager
+def start_site(archive):
+    command = [sys.executable, "-c", NODE_SCRIPT]
+    with LocalCluster(1, archive=archive, node_settings=SETTINGS, node_command=command) as cluster:
+        yield cluster
+        kill_nodes(cluster)
+
+
+def wait_for_incomplete_backup(cluster):
+    def is_current():
+        send_admin_request(cluster, "GET", "/phase")
+        archive = get_cluster_status(cluster)["archive"]
+        return archive["backup_lags_s"].get("chain") == 0 and archive["incomplete_backups"] == ["chain"]
+
+    wait_until(is_current, "the backup has the latest uploads")
+
+
+def count_backups(archive):
+    return len({path.parent for path in list_objects(archive, "manifest")})
+
+
+def test_old_history_survives_losses_and_resumes_during_incomplete_backups(tmp_path):
+    with start_site(archive := tmp_path / "archive") as cluster:
+        erased, *clients = create_long_history(cluster, "chain", SYNC_COUNT)
+        expected = read_history(cluster, clients, sync_count=SYNC_COUNT)
+        wait_for_backup(cluster)
+    (archive / "stall").touch()
+    for sequence in SYNC_COUNT + 1, SYNC_COUNT + 2:
+        with start_site(archive) as cluster:
+            run_command(cluster, "federation", "restore", "--from-archive", "chain")
+            resume_federation(cluster, "chain")
+            if sequence == SYNC_COUNT + 1:
+                cluster.admin.erase_client("chain", erased.client_id, confirm=erased.client_id)
+                wait_for_incomplete_backup(cluster)
+                cluster.admin.suspend_federation("chain")
+                resume_federation(cluster, "chain")
+            sync_until_done(open_client(cluster, clients[0]), sequence)
+            wait_for_incomplete_backup(cluster)
+    assert count_backups(archive) == 4
+    with restore_archive(archive) as restored:
+        wait_for_backfill(restored)
+        assert read_history(restored, clients, sync_count=SYNC_COUNT) == expected
+        audit = audit_uploads(restored.admin)
+        assert (audit.upload_count, audit.failures) == (len(clients) * SYNC_COUNT + 2, [])
+        for path in "/uploads/1", "/models/1/lineage":
+            assert send_admin_request(restored, "GET", f"/clients/{erased.client_id}{path}").status == 410
+        wait_until(lambda: count_backups(archive) == 1, "the earlier backups are deleted")
+
+
+def test_owner_keeps_a_damaged_backup_until_its_replacement_is_complete(tmp_path):
+    with start_site(archive := tmp_path / "archive") as cluster:
+        erased, *clients = create_long_history(cluster, "chain", SYNC_COUNT)
+        expected = read_history(cluster, clients, sync_count=SYNC_COUNT)
+        wait_for_backup(cluster)
+        (archive / "stall").touch()
+        (definition_path,) = list_objects(archive, "definition")
+        definition_path.unlink()
+        cluster.admin.erase_client(
+            "chain", erased.client_id, confirm=erased.client_id
+        )  # It causes a listing.
+        wait_for_incomplete_backup(cluster)
+        with restore_archive(archive, 1, "--rehearsal") as rehearsal:
+            wait_for_backfill(rehearsal)
+            assert read_history(rehearsal, clients, sync_count=SYNC_COUNT) == expected
+        (definition_path,) = list_objects(archive, "definition")
+        (archive / "stall").unlink()
+        wait_until(
+            lambda: list_objects(archive)[0].name[:12] == definition_path.name[:12],
+            "the old objects are deleted",
+        )
+
+
+def test_restore_of_an_older_file_keeps_the_later_backup_until_an_erasure(tmp_path):
+    with start_site(archive := tmp_path / "archive") as cluster:
+        clients = create_long_history(cluster, "chain", 1)
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
+        sync_until_done(clients[0], 2)
+        wait_for_backup(cluster)
+        run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
+        resume_federation(cluster, "chain")
+        wait_until(lambda: "backup_kept" in cluster.get_log_path(0).read_text(), "the backup is judged")
+        with LocalCluster(1, archive=archive, node_settings=SETTINGS) as rehearsal:
+            command = "federation", "restore", "--from-archive", "chain", "--previous"
+            assert "has 1 previous" in run_command(rehearsal, *command, "--previous", exit_code=1)
+            run_command(rehearsal, *command)
+            resume_federation(rehearsal, "chain", "--rehearsal")
+            assert rehearsal.admin.get_upload("chain", clients[0].client_id, 2)["weight"][0] == 2
+        assert count_backups(archive) == 2
+        cluster.admin.erase_client("chain", clients[1].client_id, confirm=clients[1].client_id)
+        wait_until(lambda: count_backups(archive) == 1, "the erasure deletes the kept backup")
