@@ -14,11 +14,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedkin.cluster.network.channel import get_extents
 from fedkin.cluster.network.libssl import HttpsContext
+from fedkin.compiled.memory import get_address
 from fedkin.protocol.schema import Buffer
 from fedkin.server.http import io_kernel as kernel
 
+_FIELDS, _EXTENT = struct.Struct("qqdqq"), struct.Struct("qq")
 _LAST_DATA_SENT = struct.Struct("=44xI")
 """`tcpi_last_data_sent` of `struct tcp_info`, in milliseconds."""
 _LAST_DATA_RECEIVED = struct.Struct("=52xI")
@@ -39,6 +40,7 @@ class IoThread(asyncio.Protocol):
             memory.madvise(mmap.MADV_NOHUGEPAGE)
         self._heads = np.frombuffer(memory, np.uint8).reshape(connection_count, -1)
         self._on_request = on_request
+        self._commands: list[bytes] = []
         self._waiters: dict[int, tuple[asyncio.Future[int], object]] = {}
         """By connection index, the result of the running command, and the buffers that it uses."""
 
@@ -75,9 +77,19 @@ class IoThread(asyncio.Protocol):
                 waiter[0].set_result(size_bytes)
 
     def send_command(self, fields: tuple[int, int, float, bool, int], *buffers: Buffer) -> None:
-        """The arguments are the fields of `COMMAND_DTYPE`."""
+        """The arguments are the fields of `COMMAND_DTYPE`. One write sends those of a loop iteration."""
+        if not self._commands:
+            self._loop.call_soon(self._flush_commands)
+        self._commands.append(_FIELDS.pack(*fields))
+        for buffer in buffers:
+            size_bytes = len(buffer)
+            address = get_address(np.frombuffer(buffer, np.uint8)) if size_bytes else 0
+            self._commands.append(_EXTENT.pack(address, size_bytes))
+
+    def _flush_commands(self) -> None:
+        data, self._commands = b"".join(self._commands), []
         if not self._transport.is_closing():
-            self._transport.write(struct.pack("qqdqq", *fields) + get_extents(*buffers).tobytes())
+            self._transport.write(data)
 
     def run_command(self, fields: tuple[int, int, float, bool, int], *buffers: Buffer) -> asyncio.Future[int]:
         self.send_command(fields, *buffers)
