@@ -12,12 +12,14 @@ from fedkin.cli.options.parameter_types import FILE_PATH
 from fedkin.cluster.config import choose_listen_host, load_config
 
 # By default malloc maps each model-sized buffer again and faults in every 4 KiB page. These settings reuse
-# buffers and put the heap on huge pages. With several arenas, each would keep its own peak. The settings
-# are read only when a process starts. See journal/sync-cpu.md.
+# buffers and put the heap on huge pages. With several arenas, each would keep its own peak. A large cache
+# for each thread keeps OpenSSL's small allocations away from that arena's lock. The settings are read only
+# when a process starts. See journal/sync-cpu.md.
 _ALLOCATOR_ENVIRONMENT = {
     "GLIBC_TUNABLES": (
         "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:"
-        "glibc.malloc.trim_threshold=268435456:glibc.malloc.top_pad=16777216:glibc.malloc.arena_max=1"
+        "glibc.malloc.trim_threshold=268435456:glibc.malloc.top_pad=16777216:glibc.malloc.arena_max=1:"
+        "glibc.malloc.tcache_count=512:glibc.malloc.mxfast=0"
     ),
 }
 

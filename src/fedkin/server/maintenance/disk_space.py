@@ -3,6 +3,7 @@
 import asyncio
 
 from fedkin.compiled.memory import BLOCK_BYTES
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.maintenance.ledger_tasks import CHECKPOINT_INTERVAL_S
 from fedkin.server.state.context import NodeContext
 
@@ -16,8 +17,12 @@ async def monitor_disk_space(context: NodeContext) -> None:
 
 def is_short_of_space(context: NodeContext) -> bool:
     """Whether the node cannot save its ledger, or cannot store an upload of some federation."""
-    required_bytes = max(_list_upload_sizes(context), default=0)
-    return context.has_failed_checkpoint or context.fragments.space.available_bytes < required_bytes
+    available_bytes = context.fragments.space.available_bytes
+    # The first comparison saves a pass over all federations in each heartbeat.
+    return context.has_failed_checkpoint or (
+        available_bytes < 2 * MAX_PAYLOAD_BYTES
+        and available_bytes < max(_list_upload_sizes(context), default=0)
+    )
 
 
 def _list_upload_sizes(context: NodeContext) -> list[int]:
