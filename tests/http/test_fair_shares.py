@@ -1,5 +1,6 @@
 """Only the federation above its share is refused."""
 
+import asyncio
 import contextlib
 from collections import Counter
 
@@ -11,6 +12,7 @@ from hypothesis import strategies as st
 from fedkin import OverloadedError
 from fedkin.client.http.connections import ConnectionPool
 from fedkin.client.http.endpoints import create_endpoint
+from fedkin.protocol.pacing import MAX_DECLINE_DELAY_S, RETRY_DELAY_TRAILER
 from fedkin.server.http.admission import MAX_PROCESSING_COUNTS, Admission
 from fedkin.server.http.shares import compute_fair_fractions
 from fedkin.server.runtime.fair_queue import FairQueue
@@ -91,6 +93,21 @@ def test_fair_fractions_match_their_definition(rows):
     np.testing.assert_allclose(compute_fair_fractions(amounts, shares), expected, atol=1e-6)
 
 
+async def test_forged_decline_delays_a_client_by_a_minute_at_most():
+    async def decline_handshake(reader, writer):
+        await reader.read(2**16)
+        writer.write(bytes([21, 3, 3, 0, 2, 2, 90]) + RETRY_DELAY_TRAILER.pack(2**32 - 1))
+        writer.close()
+
+    async with await asyncio.start_server(decline_handshake, "127.0.0.1", 0) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        endpoint = create_endpoint(url, None, federation="f")
+        endpoint.proxy = None
+        with pytest.raises(OverloadedError) as raised:
+            await ConnectionPool().acquire(endpoint)
+    assert raised.value.retry_delay_s == MAX_DECLINE_DELAY_S == 60
+
+
 async def test_node_declines_only_the_handshakes_of_the_federation_above_its_share():
     with LocalCluster(1, tls=True, node_command=create_patched_command(SHEDDING_STATEMENTS)) as cluster:
         client, parameters = enroll_client(cluster), {"weights": np.ones(10, np.float32)}
@@ -99,7 +116,9 @@ async def test_node_declines_only_the_handshakes_of_the_federation_above_its_sha
         client.send("GET")
         endpoint = create_endpoint(cluster.endpoints[0], cluster.ca_certificate, federation="f")
         endpoint.proxy, retry_delay_s = None, 0.0
-        while retry_delay_s < 100:  # The thread learns the backlog after its first decline.
+        while (
+            retry_delay_s < MAX_DECLINE_DELAY_S / 2
+        ):  # The thread learns the backlog after its first decline.
             with pytest.raises(OverloadedError) as raised:
                 await ConnectionPool().acquire(endpoint)
             retry_delay_s = raised.value.retry_delay_s

@@ -1,5 +1,6 @@
 """`max_storage_bytes`, the shares of a nearly full disk, and the usage report."""
 
+import contextlib
 import itertools
 import json
 
@@ -31,6 +32,27 @@ def get_usage(cluster, name):
 
 def send_sync(client, sequence):
     return client.send("PUT", f"/uploads/{sequence}?return=model", create_body(sequence, SIZE))
+
+
+def test_concurrent_uploads_on_all_nodes_do_not_exceed_the_storage_limit():
+    with LocalCluster(3) as cluster:
+        cluster.create_federation("limited", create_parameters(size=SIZE))
+        cluster.admin.update_settings("limited", {"max_storage_bytes": 4 * UPLOAD_BYTES})
+        client, body = RawClient.enroll(cluster, "limited"), create_body(1, SIZE)
+        headers = {"Content-Length": len(body), "Expect": "100-continue"}
+        with contextlib.ExitStack() as stack:
+            connections = []
+            for sequence in range(1, 10):
+                node = client.select_node(sequence % 3)
+                node.get_highest_sequence()  # The node has applied the limit.
+                connections.append(connection := stack.enter_context(node.connect()))
+                connection.sendall(node.create_head("PUT", f"/uploads/{sequence}", headers))
+                assert connection.recv(25) == b"HTTP/1.1 100 Continue\r\n\r\n"
+            for connection in connections:
+                connection.sendall(body)
+            statuses = sorted(int(connection.recv(12)[9:]) for connection in connections)
+        assert statuses == [200] * 4 + [503] * 5
+        assert get_usage(cluster, "limited").storage_bytes == 4 * UPLOAD_BYTES
 
 
 def test_storage_limit_refuses_only_new_uploads_of_its_federation_until_others_expire():

@@ -58,7 +58,7 @@ def test_node_without_a_quorum_shows_no_digest_or_round_id_and_stops_serving_sta
 
 async def test_sync_that_waits_for_its_model_is_answered_within_the_deadline():
     models = SimpleNamespace(read_current_model=lambda caller: asyncio.Event().wait())
-    service = SyncService(None, None, models, None, None)
+    service = SyncService(None, None, models, None, None, None)
     service._commit_upload = AsyncMock(return_value=(SimpleNamespace(round_id=7), None))
     with pytest.raises(ModelPendingError, match="round 7"):
         await asyncio.wait_for(

@@ -30,6 +30,7 @@ class Verdict(Enum):
     LIMIT_REACHED = "the limit on the number of federations or clients is reached"
     NOT_ACTIVE = "the federation is not active: it is being moved or restored"
     INVALID = "the record has a value that no node could apply"
+    STORAGE_LIMIT = "the federation's uploads have reached its max_storage_bytes"
 
 
 class AppliedRound(NamedTuple):

@@ -95,6 +95,7 @@ ROUND_ROW_DTYPE = np.dtype(
         ("credential_generation", "<i8"),
         ("sequence", "<i8"),
         ("settings_generation", "<i8"),  # At the choice of the neighbors. See `BlendBasis`.
+        ("max_ordinal", "<i8"),  # The highest that `max_storage_bytes` allows the upload, or 0 for any.
         ("digest", "V32"),
         ("attempt_id", "V16"),
         ("model_digest", "V32"),

@@ -11,6 +11,8 @@ RETRY_DELAY_TRAILER = struct.Struct("<I")
 """The same value, after the alert that declines the handshake of a client that has named a federation."""
 MIN_RETRY_DELAY_S = 0.1
 MAX_RETRY_DELAY_S = 600.0
+MAX_DECLINE_DELAY_S = 60.0
+"""A trailer is not authenticated, so a client waits no longer for one, and a node reserves no later time."""
 
 
 def compute_federation_tag(federation: str) -> int:

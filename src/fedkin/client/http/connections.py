@@ -14,7 +14,7 @@ from fedkin.client.http.endpoints import Address, Endpoint, create_tls_context, 
 from fedkin.client.http.http_connection import Connection
 from fedkin.client.http.threads import submit_work
 from fedkin.protocol.errors import OverloadedError, UnavailableError
-from fedkin.protocol.pacing import RETRY_DELAY_TRAILER
+from fedkin.protocol.pacing import MAX_DECLINE_DELAY_S, RETRY_DELAY_TRAILER
 
 IDLE_TIMEOUT_S = 15.0
 """Below a node's default `client_timeout_s`, so that the client closes first."""
@@ -142,7 +142,7 @@ async def _start_tls(connection: Connection, context: ssl.SSLContext, address: A
 def _create_overload_error(trailer: bytes) -> OverloadedError:
     error = OverloadedError("node is overloaded and declined the TLS handshake")
     if len(trailer) == RETRY_DELAY_TRAILER.size:
-        error.retry_delay_s = RETRY_DELAY_TRAILER.unpack(trailer)[0] / 1000
+        error.retry_delay_s = min(RETRY_DELAY_TRAILER.unpack(trailer)[0] / 1000, MAX_DECLINE_DELAY_S)
     return error
 
 

@@ -25,7 +25,7 @@ from fedkin.ledger.row_types import (
 
 # The low bits of a row's result are the index of its `Verdict`.
 APPLIED, DUPLICATE, UNKNOWN_TARGET, CREDENTIAL_CHANGED, ATTEMPT_EXPIRED = 0, 1, 2, 4, 5
-NOT_DURABLE, INPUT_EXPIRED, NOT_ACTIVE, INVALID = 6, 7, 9, 10
+NOT_DURABLE, INPUT_EXPIRED, NOT_ACTIVE, INVALID, STORAGE_LIMIT = 6, 7, 9, 10, 11
 VERDICT_MASK = 15
 HAS_MODEL = 16
 HAS_UNSTORED_PROFILE = 32
@@ -133,7 +133,7 @@ def apply_rows(
                 context["is_duplicate"] = context["gap_start"] = 0
             result, is_latest = APPLIED, True
             if context["has_upload"]:
-                result = _check_upload(context, entry, client, row)
+                result = _check_upload(context, entry, table, client, row)
                 is_latest = result == APPLIED and _add_upload(context, entry, table, client, row, uploads)
             if (
                 is_latest
@@ -210,7 +210,7 @@ def _search_sorted(values: Any, value: int) -> int:
 
 
 @compile_short_kernel
-def _check_upload(context: Any, entry: Any, client: Any, row: Any) -> int:
+def _check_upload(context: Any, entry: Any, table: Any, client: Any, row: Any) -> int:
     start_position = 0
     for index in range(8):
         start_position = start_position << 8 | np.int64(row["attempt_id"][index])  # type: ignore[assignment]
@@ -223,6 +223,8 @@ def _check_upload(context: Any, entry: Any, client: Any, row: Any) -> int:
         return NOT_ACTIVE
     if start_position < context["attempt_horizon"]:
         return ATTEMPT_EXPIRED
+    if row["max_ordinal"] and row["max_ordinal"] <= table["upload_count"]:
+        return STORAGE_LIMIT
     return APPLIED if context["is_durable"] else NOT_DURABLE
 
 

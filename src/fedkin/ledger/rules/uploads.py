@@ -120,6 +120,7 @@ def _apply_row(
             generation,
             sequence,
             record.basis.settings_generation if record.basis else 0,
+            0,
             digest,
             attempt_id,
             pack_digest(blend.digest) if blend else b"",

@@ -5,7 +5,7 @@ import time
 import numpy as np
 
 from fedkin.protocol.errors import OverloadedError
-from fedkin.protocol.pacing import compute_federation_tag
+from fedkin.protocol.pacing import MAX_DECLINE_DELAY_S, compute_federation_tag
 from fedkin.server.http.admission import Admission
 from fedkin.server.http.io_kernel import FEDERATION_ROW_COUNT, UNKNOWN_TAG_ROW, UNTAGGED_ROW
 from fedkin.server.http.io_thread import IoThread
@@ -66,7 +66,7 @@ class HandshakeControl:
             metrics.REQUEST_ERRORS.labels("handshake", OverloadedError.code).inc(count)
             declined[federation] = declined.get(federation, 0) + count
             schedule = federation.retry_schedules["upload"]
-            schedule.reserve_delay_s(time.monotonic(), 0 if has_idle_peer else count)
+            schedule.reserve_delay_s(time.monotonic(), 0 if has_idle_peer else count, MAX_DECLINE_DELAY_S)
             for thread in self._threads:
                 row = thread.federations[row_index]
                 row["retry_time"] = 0.0 if has_idle_peer else schedule.last_retry_time

@@ -28,7 +28,7 @@ from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.names import DECLINABLE_PROTOCOL
 from fedkin.protocol.pacing import (
     FEDERATION_PROTOCOL_PREFIX,
-    MAX_RETRY_DELAY_S,
+    MAX_DECLINE_DELAY_S,
     MIN_RETRY_DELAY_S,
     RETRY_DELAY_TRAILER,
     TAG_DIGIT_COUNT,
@@ -300,12 +300,15 @@ def _decline_connection(thread: Any, federations: Any, row_index: int, descripto
     """Under TLS, send an alert, and to a tagged client its retry delay."""
     federation, now, alert_bytes = federations[row_index], _get_time(), len(_USER_CANCELED_ALERT)
     delay_s = max(federation.retry_time - now, MIN_RETRY_DELAY_S) + federation.retry_interval_s
-    federation.retry_time = now + delay_s
+    if delay_s <= MAX_DECLINE_DELAY_S:
+        federation.retry_time = now + delay_s
+    else:
+        delay_s = np.random.uniform(0.75, 1.0) * MAX_DECLINE_DELAY_S
     message = np.empty(alert_bytes + (0 if row_index == UNTAGGED_ROW else _TRAILER_BYTES), np.uint8)
     for index in range(alert_bytes):
         message[index] = _USER_CANCELED_ALERT[index]
     for index in range(len(message) - alert_bytes):
-        message[alert_bytes + index] = int(1000 * min(delay_s, MAX_RETRY_DELAY_S)) >> 8 * index & 255
+        message[alert_bytes + index] = int(1000 * delay_s) >> 8 * index & 255
     thread.declined_count += 1
     federation.declined_count += 1
     _recv(descriptor, 0, BUFFER_BYTES, _MSG_TRUNC)  # Closing with unread data would reset the connection.

@@ -50,13 +50,16 @@ class RetrySchedule:
     def record_completion(self, now: float) -> None:
         self._rate.record_completion(now, now - self._refused_at < 2 * FAILURE_TIMEOUT_S)
 
-    def reserve_delay_s(self, now: float, request_count: int = 1) -> float:
-        """Return the delay of the last of `request_count` refused requests."""
+    def reserve_delay_s(
+        self, now: float, request_count: int = 1, max_delay_s: float = MAX_RETRY_DELAY_S
+    ) -> float:
+        """Return the delay of the last of `request_count` refused requests.
+
+        Those beyond `max_delay_s` get no reservation, and return before the reserved times are used up.
+        """
         if now - max(self._refused_at, self.last_retry_time) > BACKLOG_RESET_DELAY_S:
             self._rate = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0)
         self._refused_at = now
         delay_s = max(self.last_retry_time - now, MIN_RETRY_DELAY_S) + request_count * self.retry_interval_s
-        self.last_retry_time = now + min(delay_s, MAX_RETRY_DELAY_S)
-        if delay_s > MAX_RETRY_DELAY_S:
-            return random.uniform(MAX_RETRY_DELAY_S / 2, MAX_RETRY_DELAY_S)
-        return delay_s
+        self.last_retry_time = max(self.last_retry_time, now + min(delay_s, max_delay_s))
+        return delay_s if delay_s <= max_delay_s else random.uniform(max_delay_s / 2, max_delay_s)

@@ -33,6 +33,7 @@ from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import check_not_moved
+from fedkin.server.state.storage_usage import StorageLimitError, StorageUsage
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.pending import PendingUpload
@@ -49,7 +50,9 @@ class SyncService:
         models: ModelReader,
         reader: UploadReader,
         history: HistoryFinder,
+        storage: StorageUsage,
     ) -> None:
+        self._storage = storage
         self._context = context
         self._coordinator = coordinator
         self._models = models
@@ -132,7 +135,8 @@ class SyncService:
             await self._check_min_version(caller, min_version, arrived_at)
             runtime, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
-            pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at)
+            max_ordinal = self._storage.get_max_ordinal(runtime)
+            pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal)
             outcome = await self._coordinator.commit_upload(pending)
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
@@ -150,7 +154,8 @@ class SyncService:
             raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error
         if receipt := await self._find_receipt(caller, sequence, digest):
             return receipt, None
-        raise UploadRefusedError(f"the ledger rejected the upload: {verdict.value}")
+        error_type = StorageLimitError if verdict is Verdict.STORAGE_LIMIT else UploadRefusedError
+        raise error_type(f"the ledger rejected the upload: {verdict.value}")
 
     async def _check_min_version(self, caller: Caller, min_version: int, arrived_at: float) -> None:
         """Refuse an upload whose model could get a version that the client has received for another."""

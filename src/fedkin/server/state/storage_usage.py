@@ -77,6 +77,16 @@ class StorageUsage:
             )
         return None
 
+    def get_max_ordinal(self, runtime: FederationRuntime) -> int:
+        """Return the limit that the ledger applies to a new upload, since other nodes add uploads too.
+
+        Until the expired uploads are counted, all count as retained.
+        """
+        if (max_bytes := runtime.federation.settings.max_storage_bytes) is None:
+            return 0
+        counts = self._counts.get(runtime.federation_id)
+        return (max_bytes // runtime.schema.size_bytes + (counts.expired_count if counts else 0)) or -1
+
     def reserve_upload(self, runtime: FederationRuntime) -> None:
         """Count a new upload until `release_upload`, or raise `StorageLimitError`."""
         if refusal := self.find_refusal(runtime):

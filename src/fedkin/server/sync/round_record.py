@@ -40,6 +40,7 @@ def create_round_record(uploads: list[PendingUpload], placements: list[Placement
             upload.caller.credential_generation or 0,
             upload.sequence,
             settings_generation,
+            upload.max_ordinal,
             bytes.fromhex(upload.digest),
             attempt_id,
             bytes.fromhex(model_digest),
