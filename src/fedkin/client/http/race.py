@@ -14,7 +14,9 @@ from fedkin.client.http.http_connection import Connection
 from fedkin.protocol.errors import OverloadedError
 
 RACE_DELAYS_S = (0.15, 0.25, 0.5)
-"""The time before each further endpoint joins."""
+"""The time before each further step of the race."""
+RACE_STEP_SIZES = (1, 2, 3)
+"""The endpoints that join in each step while none has completed a handshake, as when a zone is paused."""
 HANDSHAKE_ALLOWANCE_S = 0.3
 """Added once a node has completed a TLS handshake: it is then probably busy, not paused."""
 
@@ -27,17 +29,19 @@ async def race_endpoints(
     Raise the last error if all that have started fail, and an overload error at once.
     """
     tasks = {asyncio.create_task(open_connection(attempt.endpoint)): attempt.endpoint}
-    alternatives = list(zip(attempt.alternatives, RACE_DELAYS_S, strict=False))
+    alternatives, steps = list(attempt.alternatives), list(zip(RACE_DELAYS_S, RACE_STEP_SIZES, strict=True))
     joined_at = time.monotonic()
 
     def get_remaining_s() -> float:
         allowance_s = HANDSHAKE_ALLOWANCE_S * attempt.has_handshake + 2 * attempt.response_time_s
-        return joined_at + alternatives[0][1] + allowance_s - time.monotonic()
+        return joined_at + steps[0][0] + allowance_s - time.monotonic()
 
     try:
         while True:
-            timeout_s = get_remaining_s() if alternatives else None
+            timeout_s, waited_from = max(0.0, get_remaining_s()) if alternatives else None, time.monotonic()
             done, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            if timeout_s and not done:
+                attempt.timer_lateness_s = time.monotonic() - waited_from - timeout_s
             for task in sorted(done, key=lambda task: task.exception() is not None):
                 endpoint, error = tasks.pop(task), task.exception()
                 if error is None or isinstance(error, OverloadedError) or not tasks:
@@ -47,11 +51,13 @@ async def race_endpoints(
                     return task.result()
                 endpoint.avoid()
                 joined_at = 0.0
-            if alternatives and joined_at and (remaining_s := get_remaining_s()) < 0:
-                attempt.timer_lateness_s = -remaining_s
             if alternatives and get_remaining_s() <= 0:
-                endpoint, _ = alternatives.pop(0)
-                tasks[asyncio.create_task(open_connection(endpoint))] = endpoint
+                _, size = steps.pop(0)
+                # The one endpoint of a load balancer is listed once for each step.
+                for endpoint in dict.fromkeys(alternatives[: 1 if attempt.has_handshake else size]):
+                    alternatives.remove(endpoint)
+                    tasks[asyncio.create_task(open_connection(endpoint))] = endpoint
+                alternatives = alternatives if steps else []
                 joined_at = time.monotonic()
     finally:
         for task in tasks:
