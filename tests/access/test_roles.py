@@ -22,7 +22,7 @@ OPERATIONS_BY_ROLE = {
 """Every other operation needs an owner, so a new route for a lower role must be added here."""
 FILTERED_OPERATIONS = {
     *("list_federations", "list_usage", "get_cluster_status", "find_stale_reads", "get_overview"),
-    *("create_token", "list_tokens", "revoke_token"),
+    *("create_token", "list_tokens", "revoke_token", "read_audit_log"),
 }
 """The only operations outside a federation's path that admit its tokens."""
 IMPORT_OPERATION_PATTERN = re.compile(r"create_federation|.*import.*|start_archive_restore")

@@ -16,6 +16,7 @@ from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state import ClientRow, Lifecycle, Model, Upload
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress
+from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
 from fedkin.protocol.schema import TensorSpec, compute_digest
@@ -173,6 +174,11 @@ def generate_records(driver):
     yield report_progress(60.0)
     for name, federation in [("a", None), ("b", "f")]:
         yield records.TokenRecord(Token(name, name, "viewer", federation, "", "admin", 1, 2))
+    for entry_id, revision, kind in [(1, 0, "change"), (1, 1, "change"), (2, 0, "refusal")]:
+        entry = AuditEntry(
+            entry_id=entry_id, time_s=1.0, kind=kind, actor="a", address="", node_index=0, operation="f"
+        )
+        yield records.AuditRecord(entry, revision, "a")
     yield records.TokenRevocationRecord("a")
     yield records.TokenCheckRecord(ARCHIVE_ID, driver.cluster.restore_count, ["a"], ["b"])
 
@@ -190,7 +196,13 @@ def encode_state(state):
         )
         for _, each in sorted(state.federations.items())
     ]
-    return msgspec.msgpack.encode([replace(state.cluster, position=0, initial_chunks={}), federations])
+    return msgspec.msgpack.encode(
+        [
+            replace(state.cluster, position=0, initial_chunks={}),
+            federations,
+            sorted(state.audit_log.rows.items()),
+        ]
+    )
 
 
 def test_valid_history_applies_every_type_of_record():

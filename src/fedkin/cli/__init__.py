@@ -21,7 +21,7 @@ _COMMANDS = {
     "simulate": ("all", "Run many synthetic stores against a cluster."),
     "evaluate": ("all", "Compare weighting rules offline, on synthetic fleets or a sales file."),
     "bench": ("all", "Measure a cluster under load."),
-    "audit": ("server", "Recompute models from their lineages and verify stored uploads."),
+    "audit": ("server", "Read the audit log, recompute models and verify stored uploads."),
 }
 
 

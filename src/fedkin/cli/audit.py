@@ -1,9 +1,10 @@
-"""`fedkin audit`: recompute a model from its lineage, or verify every retained upload."""
+"""`fedkin audit`: read the audit log, recompute a model from its lineage, or verify every retained upload."""
 
 import sys
 
 import click
 
+from fedkin.cli.audit_log import show_audit_log
 from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.audit import audit_model, audit_uploads
@@ -11,7 +12,10 @@ from fedkin.client.admin.audit import audit_model, audit_uploads
 
 @click.group("audit")
 def command() -> None:
-    """Recompute models from their lineages and verify stored uploads. A failure exits with status 1."""
+    """Read the audit log, recompute models and verify stored uploads. A failure exits with status 1."""
+
+
+command.add_command(show_audit_log)
 
 
 @command.command("model")

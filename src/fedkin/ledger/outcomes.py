@@ -70,6 +70,8 @@ class Changes:
     erased_clients: dict[tuple[str, int], Client] = field(default_factory=dict)
     imported_names: set[str] = field(default_factory=set)
     """The stored rows of these names belong to deleted federations."""
+    audit_entry_ids: set[int] = field(default_factory=set)
+    """Added, updated or removed."""
 
     def start_import(self, name: str) -> None:
         """Discard the changes of a deleted federation of the same name."""
@@ -84,6 +86,7 @@ class Changes:
             self.start_import(name)
         self.rounds += later.rounds
         self.federation_names |= later.federation_names
+        self.audit_entry_ids |= later.audit_entry_ids
         self.clients |= later.clients
         self.uploads |= later.uploads
         self.expiry_ages_s |= later.expiry_ages_s

@@ -13,6 +13,7 @@ import numpy as np
 from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress, RandomId
+from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
@@ -402,6 +403,15 @@ class TokenCheckRecord(_Record, frozen=True):
     unrevoked_hashes: list[str]
 
 
+class AuditRecord(_Record, frozen=True):
+    """Adds an entry to the audit log, or replaces a lower `revision` of it."""
+
+    entry: AuditEntry
+    revision: int
+    scope: str
+    """Names the token for the division of the log's space. See `AuditLog`."""
+
+
 class IncarnationRecord(_Record, frozen=True):
     """A node has started on an empty or old disk. What its earlier disk held no longer counts."""
 
@@ -458,6 +468,7 @@ Record: TypeAlias = (
     | ChainConfirmationRecord
     | ChainConflictRecord
     | ManifestRecord
+    | AuditRecord
     | TokenRecord
     | TokenRevocationRecord
     | TokenCheckRecord

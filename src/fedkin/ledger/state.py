@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from fedkin.ledger.archive_state import Chain, ClusterArchive
+from fedkin.ledger.audit_log import AuditLog
 from fedkin.ledger.client_row import ClientRow as ClientRow
 from fedkin.ledger.client_row import Model as Model
 from fedkin.ledger.client_row import RestoreMark as RestoreMark
@@ -343,6 +344,7 @@ class LedgerState:
     federations: dict[str, Federation] = field(default_factory=dict)
     federations_by_id: dict[int, Federation] = field(default_factory=dict, compare=False, repr=False)
     directory: Directory = field(default_factory=Directory, compare=False, repr=False)
+    audit_log: AuditLog = field(default_factory=AuditLog, repr=False)
 
     def add_federation(self, federation: Federation) -> None:
         self.federations[federation.name] = self.federations_by_id[federation.federation_id] = federation

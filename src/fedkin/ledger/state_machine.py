@@ -8,6 +8,7 @@ from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
     FORMAT_VERSION,
     ArchiveRecord,
+    AuditRecord,
     BackfillModelsRecord,
     BackfillStartRecord,
     BackfillUploadsRecord,
@@ -167,6 +168,10 @@ class StateMachine:
                 return Outcome(archive.apply_claim(state, changes, record))
             case ChainConfirmationRecord():
                 return Outcome(archive.apply_confirmation(state, changes, record))
+            case AuditRecord():
+                changed_ids = state.audit_log.add_entry(record.entry, record.revision, record.scope)
+                changes.audit_entry_ids.update(changed_ids)
+                return Outcome(Verdict.APPLIED if changed_ids else Verdict.DUPLICATE)
             case TokenRecord():
                 return Outcome(tokens.apply_creation(state.cluster, record))
             case TokenRevocationRecord():

@@ -21,7 +21,7 @@ _UNIT_PREFIXES = ["", "K", "M", "G", "T", "P"]
 _NO_LIMIT = math.inf
 
 
-def _parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+def parse_duration(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
     if text is None:
         return None
     if not (match := re.fullmatch(r"(\d{1,10}(?:\.\d+)?) ?([dhms])", text)):
@@ -31,7 +31,7 @@ def _parse_duration(context: click.Context, option: click.Parameter, text: str |
 
 def parse_lifetime(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
     """Return 0 for `never`."""
-    if (lifetime_s := None if text == "never" else _parse_duration(context, option, text)) == 0:
+    if (lifetime_s := None if text == "never" else parse_duration(context, option, text)) == 0:
         raise click.BadParameter(f"{text!r} is not above 0")
     return 0.0 if text == "never" else lifetime_s
 
@@ -97,14 +97,14 @@ def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
         "--upload-retention",
         "upload_retention_s",
         metavar="DURATION",
-        callback=_parse_duration,
+        callback=parse_duration,
         help="How long an upload's bytes stay at least, such as 24h.",
     )
     @click.option(
         "--history-retention",
         "history_retention_s",
         metavar="DURATION",
-        callback=_parse_duration,
+        callback=parse_duration,
         help="How long receipts and lineages stay, such as 90d.",
     )
     @click.option(

@@ -1,10 +1,12 @@
-"""The administrator's calls for named tokens."""
+"""The administrator's calls for named tokens and the audit log."""
 
 import time
+from collections.abc import Iterator
 
 from fedkin.client.admin.api import ARCHIVE_TIMEOUT_S, AdminApi, ChangePendingError, create_json_request
 from fedkin.client.http.transport import Request, decode_json
 from fedkin.protocol.archive import PendingChanges
+from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, AuditEntry, AuditPage
 from fedkin.protocol.errors import AuthenticationError, ConflictError, NotFoundError
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.tokens import (
@@ -58,6 +60,14 @@ class TokenApi(AdminApi):
                 f"token {name!r} has revoked itself, and cannot wait until that is complete: repeat the "
                 "revocation with another token"
             ) from error
+
+    def iterate_audit_log(self, *, start_time_s: float = 0.0) -> Iterator[AuditEntry]:
+        """Yield the entries from the Unix time `start_time_s` on, oldest first."""
+        after_id: int | None = max(0, int(1000 * start_time_s) * IDS_PER_MILLISECOND - 1)
+        while after_id is not None:
+            page = self._fetch_message(Request("GET", f"/v1/audit-log?after_id={after_id}"), AuditPage)
+            yield from page.entries
+            after_id = page.next_after_id
 
     def _revoke_until_complete(self, name: str, token_id: str) -> None:
         deadline = time.monotonic() + ARCHIVE_TIMEOUT_S

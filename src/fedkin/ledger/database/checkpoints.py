@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from fedkin.ledger.audit_log import AuditLog, AuditRow
 from fedkin.ledger.database.damage import (
     InvalidRowError,
     decode_row,
@@ -32,7 +33,12 @@ from fedkin.ledger.state import (
 )
 
 # An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
-_UPDATED_TABLE_KEYS = {"cluster": "id", "federations": "name", "clients": "federation, client_index"}
+_UPDATED_TABLE_KEYS = {
+    "cluster": "id",
+    "federations": "name",
+    "clients": "federation, client_index",
+    "audit_log": "entry_id",
+}
 
 
 class Checkpoint(NamedTuple):
@@ -46,6 +52,7 @@ class Checkpoint(NamedTuple):
     imported_names: list[str]
     history: HistoryUpdate
     level: int
+    removed_audit_ids: list[int]
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
@@ -60,6 +67,10 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
             for each in changes.list_clients(state)
         ],
     }
+    audit_rows = state.audit_log.rows
+    rows["audit_log"] = [
+        (key, encode_row(audit_rows[key])) for key in changes.audit_entry_ids if key in audit_rows
+    ]
     return Checkpoint(
         state.cluster.position,
         rows,
@@ -68,6 +79,7 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
         list(changes.imported_names),
         create_history_update(state, changes),
         state.cluster.level,
+        [key for key in changes.audit_entry_ids if key not in audit_rows],
     )
 
 
@@ -82,6 +94,7 @@ def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None
         "INSERT INTO definitions VALUES (?, ?)",
         ((each.name, encode_row(each)) for each in checkpoint.definitions if each.name not in stored_names),
     )
+    writer.executemany("DELETE FROM audit_log WHERE entry_id = ?", zip(checkpoint.removed_audit_ids))
     for table, rows in checkpoint.rows.items():
         key = _UPDATED_TABLE_KEYS.get(table)
         conflict_clause = f"({key}) DO UPDATE SET data = excluded.data" if key else "DO NOTHING"
@@ -120,6 +133,8 @@ def read_state(
         client, owner = decode_row("clients", data, ClientRow), state.federations.get(name)
         if owner and client.index == len(owner.clients):
             owner.add_client(client.client_id).set_row(client)
+    audit_rows = reader.execute("SELECT data FROM audit_log")
+    state.audit_log = AuditLog(decode_row("audit_log", data, AuditRow) for (data,) in audit_rows)
     if _count_clients(state) != client_counts:
         raise InvalidRowError("a row of table cluster, federations or clients is missing")
     if _has_later_rows(reader, state):

@@ -23,7 +23,8 @@ CREATE TABLE history_manifest (data BLOB NOT NULL);
 INSERT INTO history_manifest VALUES (x'{encode_row([]).hex()}');
 CREATE TABLE history_pieces (name TEXT PRIMARY KEY, data BLOB NOT NULL) WITHOUT ROWID;
 """
-SCHEMA = f"""{MANIFEST_SCHEMA}
+AUDIT_SCHEMA = "CREATE TABLE audit_log (entry_id INTEGER PRIMARY KEY, data BLOB NOT NULL);"
+SCHEMA = f"""{MANIFEST_SCHEMA}{AUDIT_SCHEMA}
 CREATE TABLE history_gap (data BLOB NOT NULL);
 INSERT INTO history_gap VALUES (x'{encode_row(None).hex()}');
 CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
@@ -33,7 +34,7 @@ CREATE TABLE clients (
     federation TEXT, client_index INTEGER, data BLOB NOT NULL, PRIMARY KEY (federation, client_index)
 );
 """
-STATE_TABLES = ("cluster", "definitions", "federations", "clients")
+STATE_TABLES = ("cluster", "definitions", "federations", "clients", "audit_log")
 # SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.
 ROWS_PER_STATEMENT = 128
 

@@ -13,6 +13,7 @@ from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import (
     ArchiveRecord,
+    AuditRecord,
     BackfillModelsRecord,
     BackfillUploadsRecord,
     ColdStartRecord,
@@ -72,6 +73,7 @@ class ArchiveService:
             | ModelRecord
             | ProgressRecord
             | ManifestRecord
+            | AuditRecord
             | BackfillUploadsRecord
             | BackfillModelsRecord,
         ):

@@ -1,6 +1,7 @@
 """Dispatches a request: route, authorize, handle, turn errors into responses, and count."""
 
 import asyncio
+import contextlib
 import hmac
 import math
 import random
@@ -18,6 +19,7 @@ from fedkin.protocol.errors import (
     ModelPendingError,
     OutcomeUnknownError,
     OverloadedError,
+    PermissionDeniedError,
     RateLimitedError,
     UploadRefusedError,
 )
@@ -30,14 +32,14 @@ from fedkin.server.http.archive_routes import ArchiveRoutes
 from fedkin.server.http.client_routes import ClientRoutes
 from fedkin.server.http.dashboard_routes import DashboardRoutes
 from fedkin.server.http.exchange import Request, Response, create_json_response
-from fedkin.server.http.guard import authorize_principal
+from fedkin.server.http.guard import Guard
 from fedkin.server.http.handshakes import HandshakeControl
 from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.retry_schedule import RetrySchedule
-from fedkin.server.http.routing import MethodNotAllowedError, Route, Router
+from fedkin.server.http.routing import MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
 from fedkin.server.http.token_routes import TokenRoutes
 from fedkin.server.http.tokenless import TokenlessRequests
@@ -46,7 +48,6 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, try_authenticate
-from fedkin.server.state.principals import is_principal_token
 from fedkin.server.state.storage_usage import StorageLimitError
 from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
 
@@ -79,6 +80,7 @@ class Application:
         self.quota_file = QuotaFile(quota, config.data_path)
         self._client_routes = ClientRoutes(node, self.admission, quota)
         self._dashboard = DashboardRoutes(node)
+        self._guard = Guard(node)
         monitoring_routes = MonitoringRoutes(node, self.admission, lambda: self._router)
         self._monitoring_router = Router([monitoring_routes])
         self._router = Router(
@@ -88,6 +90,7 @@ class Application:
                 TransferRoutes(node),
                 ArchiveRoutes(node),
                 TokenRoutes(node),
+                self._guard,
                 monitoring_routes,
                 self._dashboard,
             ]
@@ -100,7 +103,9 @@ class Application:
 
     async def run(self) -> None:
         """Do the periodic work until cancelled."""
-        await asyncio.gather(self._dashboard.run(), self.quota_file.run(), self._measure_load())
+        await asyncio.gather(
+            self._dashboard.run(), self.quota_file.run(), self._guard.audit_writer.run(), self._measure_load()
+        )
 
     async def finish_requests(self) -> None:
         self._is_stopping = True
@@ -109,6 +114,8 @@ class Application:
             while self._requests and (remaining_s := deadline - time.monotonic()) > 0:
                 await asyncio.wait(self._requests, timeout=remaining_s)
             self.admission.abort_uploads()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._guard.audit_writer.flush_entries(), FAILURE_TIMEOUT_S)
 
     def _start_request(self, connection: Connection, head: bytes) -> None:
         self._requests.add(task := asyncio.create_task(self._serve_request(connection, head)))
@@ -137,8 +144,13 @@ class Application:
             if route.access == "public":
                 async with tokenless.allow_displacement(request):
                     response = await handler(request)
+            elif self._guard.is_responsible(request, route):
+                async with tokenless.allow_displacement(request):
+                    await self._guard.authorize_request(request, route)
+                tokenless.remove_request(request)
+                response = await self._guard.run_handler(request, route, handler)
             else:
-                await self._authorize(request, route)
+                await self._authorize(request)
                 tokenless.remove_request(request)
                 response = await handler(request)
         except FedkinError as error:
@@ -151,28 +163,22 @@ class Application:
         metrics.REQUESTS.labels(operation).inc()
         return response
 
-    async def _authorize(self, request: Request, route: Route) -> None:
-        if not route.admits_client or (
-            route.access != "client" and is_principal_token(self._config, request.token)
-        ):
+    async def _authorize(self, request: Request) -> None:
+        federation, client_id = request.parameters["federation"], request.parameters["client_id"]
+        token, is_serving = request.token, self._node.is_serving
+        if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
+            raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
+        if request.has_preference("redirect") and (request.method == "PUT" or not is_serving):
+            self._redirect_if_busy(request)
+        if not is_serving and request.has_preference("failover"):
+            raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
+        arguments = self._node.context, federation, client_id, token
+        if not (caller := try_authenticate(*arguments)):
             async with self._tokenless[request.io_thread].allow_displacement(request):
-                await authorize_principal(self._node, request, route)
-        else:
-            federation, client_id = request.parameters["federation"], request.parameters["client_id"]
-            token, is_serving = request.token, self._node.is_serving
-            if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
-                raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
-            if request.has_preference("redirect") and (request.method == "PUT" or not is_serving):
-                self._redirect_if_busy(request)
-            if not is_serving and request.has_preference("failover"):
-                raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
-            arguments = self._node.context, federation, client_id, token
-            if not (caller := try_authenticate(*arguments)):
-                async with self._tokenless[request.io_thread].allow_displacement(request):
-                    caller = await authenticate(*arguments)
-            request.caller = caller
-            share = self._node.context.state.federations[federation].settings.share
-            request.federation = self.admission.register_request(federation, share)
+                caller = await authenticate(*arguments)
+        request.caller = caller
+        share = self._node.context.state.federations[federation].settings.share
+        request.federation = self.admission.register_request(federation, share)
         request.is_authorized = True
 
     def _is_known_retry(self, request: Request) -> bool:
@@ -217,6 +223,8 @@ class Application:
         metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
         if isinstance(error, OverloadedError | RateLimitedError | StorageLimitError):
             self._node.usage.record_refusals(request.federation.name, 1)
+        elif isinstance(error, AuthenticationError | PermissionDeniedError):
+            self._guard.count_refusal(request, operation, error)
         if self._error_log_times_s.get(error.code) != (time_s := int(time.monotonic())):
             self._error_log_times_s[error.code] = time_s
             # The message can quote the request, so it is logged only for the node's own failures.

@@ -7,7 +7,7 @@ import functools
 import http
 import re
 import time
-from collections.abc import Hashable
+from collections.abc import Awaitable, Callable, Hashable
 from dataclasses import dataclass, field
 from types import SimpleNamespace
 from typing import TypeVar
@@ -70,6 +70,8 @@ class Request:
     """Set before the handler of a route with client access runs."""
     principal: Principal
     """Set before the handler runs, if the token is the admin token or a named one."""
+    on_body: Callable[[bytes], Awaitable[None]] | None = None
+    """`receive_body` awaits it before it returns."""
 
     def __init__(self, connection: Connection, admission: Admission, client_timeout_s: float) -> None:
         self.method = self.path = self.query_string = ""
@@ -135,6 +137,9 @@ class Request:
     def is_abandoned(self) -> bool:
         return self._connection.is_closed_by_peer()
 
+    def get_peer_address(self) -> str:
+        return self._connection.get_peer_address()
+
     def abort_receiving(self) -> None:
         """Make a running `receive_buffer` stop waiting for the body."""
         self._connection.abort_receiving()
@@ -185,7 +190,10 @@ class Request:
         return response
 
     async def receive_body(self, client_key: Hashable | None, max_body_bytes: int) -> bytes:
-        return bytes(await self.receive_buffer(client_key, max_body_bytes))
+        body = bytes(await self.receive_buffer(client_key, max_body_bytes))
+        if self.on_body:
+            await self.on_body(body)
+        return body
 
     async def receive_buffer(
         self,

@@ -1,28 +1,106 @@
-"""Admits the holders of the admin token and of named tokens to the routes that their roles permit."""
+"""Admits the admin token and named tokens to the routes that their roles permit, and logs their requests."""
 
-from fedkin.protocol.errors import PermissionDeniedError, UploadRefusedError
-from fedkin.server.http.exchange import Request
-from fedkin.server.http.routing import Route
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from fedkin.protocol.audit_log import AuditPage
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    FedkinError,
+    PermissionDeniedError,
+    UploadRefusedError,
+)
+from fedkin.protocol.names import hash_token
+from fedkin.protocol.transfer import MSGPACK_TYPE
+from fedkin.server.http.audit_entries import classify_route, create_entry, describe_request
+from fedkin.server.http.exchange import Request, Response, create_json_response
+from fedkin.server.http.routing import Handler, Route, route
 from fedkin.server.node import Node
+from fedkin.server.operations.audit_log import AuditWriter, OpenEntry
 from fedkin.server.state.authentication import find_admin_caller
-from fedkin.server.state.principals import Principal, authenticate_principal
+from fedkin.server.state.principals import Principal, authenticate_principal, is_principal_token
 
 
-async def authorize_principal(node: Node, request: Request, route: Route) -> None:
-    """Set `request.principal`, and for a route of one client's resources also `request.caller`.
+class Guard:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self.audit_writer = AuditWriter(node.context)
 
-    Without a quorum only a viewer's routes accept a named token, so that an outage can be examined.
-    """
-    if route.admits_client and not node.is_serving and request.has_preference("failover"):
-        raise UploadRefusedError(f"node {node.config.node_index} has no quorum or is catching up")
-    allows_stale = route.role == "viewer" and not node.is_serving
-    principal = await authenticate_principal(node.context, request.token, allows_stale=allows_stale)
-    check_permission(principal, route, request.parameters.get("federation"))
-    request.principal = principal
-    if route.admits_client:
-        request.caller = await find_admin_caller(
-            node.context, request.get_name("federation"), request.get_name("client_id")
+    @route("GET", "/v1/audit-log", "owner", AuditPage, query=("after_id",), is_filtered=True)
+    async def read_audit_log(self, request: Request) -> Response:
+        """Get the next page of the audit log, oldest first."""
+        page = await self.audit_writer.read_page(request.principal, request.get_integer("after_id"))
+        return create_json_response(page)
+
+    def is_responsible(self, request: Request, route: Route) -> bool:
+        """Otherwise the request needs a client's token."""
+        return route.access != "client" and (
+            not route.admits_client or is_principal_token(self._node.config, request.token)
         )
+
+    async def authorize_request(self, request: Request, route: Route) -> None:
+        """Set `request.principal`, and for a route of one client's resources also `request.caller`.
+
+        Without a quorum only a viewer's routes accept a named token, so that an outage can be examined.
+        """
+        node = self._node
+        if route.admits_client and not node.is_serving and request.has_preference("failover"):
+            raise UploadRefusedError(f"node {node.config.node_index} has no quorum or is catching up")
+        allows_stale = route.role == "viewer" and not node.is_serving
+        principal = await authenticate_principal(node.context, request.token, allows_stale=allows_stale)
+        check_permission(principal, route, request.parameters.get("federation"))
+        request.principal = principal
+        if route.admits_client:
+            request.caller = await find_admin_caller(
+                node.context, request.get_name("federation"), request.get_name("client_id")
+            )
+        request.is_authorized = True
+
+    async def run_handler(self, request: Request, route: Route, handler: Handler) -> Response:
+        """A change or a download is in the audit log before it takes effect."""
+        if not (kind := classify_route(route)):
+            return await handler(request)
+        context, principal = self._node.context, request.principal
+        opened: OpenEntry | None = None
+
+        async def record_request(body: bytes) -> None:
+            nonlocal opened
+            if body:  # The token may have been revoked while the body arrived.
+                await authenticate_principal(context, request.token, allows_stale=True)
+            entry = create_entry(request, kind, handler.__name__, context.config.node_index)
+            json_body = b"" if route.request_type in (bytes, MSGPACK_TYPE) else body
+            entry = describe_request(entry, request, principal, json_body, context.state)
+            is_bulk = kind == "download" or route.request_type == MSGPACK_TYPE
+            key = principal, entry.address, entry.forwarded_for, request.path, request.query_string
+            opened = await self.audit_writer.record_request(entry, principal, key if is_bulk else None)
+
+        if route.request_type is None:
+            await record_request(b"")
+        else:
+            request.on_body = record_request
+        outcome = FedkinError.code
+        try:
+            response = await handler(request)
+            outcome = "ok"
+            return response
+        except FedkinError as error:
+            outcome = error.code
+            raise
+        finally:
+            request.on_body = None  # It refers to the request, which would outlive its response.
+            if opened and opened.entry.outcome != "ok":
+                self.audit_writer.update_entry(opened, outcome=outcome)
+
+    def count_refusal(self, request: Request, operation: str, error: FedkinError) -> None:
+        """Nothing that an unknown sender chooses can start another entry."""
+        context, token = self._node.context, None
+        with suppress(AuthenticationError):
+            token = context.state.cluster.tokens.get(hash_token(request.token))
+        entry = create_entry(request, "refusal", operation if token else "any", context.config.node_index)
+        if token:
+            entry = replace(entry, actor=token.name, token_id=token.token_id, federation=token.federation)
+        self.audit_writer.count_refusal(replace(entry, outcome=error.code))
 
 
 def check_permission(principal: Principal, route: Route, federation: str | None) -> None:

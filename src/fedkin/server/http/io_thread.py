@@ -8,7 +8,7 @@ import select
 import signal
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -126,13 +126,24 @@ class Connection:
         """Return the time since the kernel last received data, which it also does for a stopped process."""
         return self._read_duration_s(_LAST_DATA_RECEIVED)
 
+    def get_peer_address(self) -> str:
+        """Call it before `send_response`. The result is empty after a reset."""
+        with contextlib.suppress(OSError), self._borrow_socket() as connection:
+            return str(connection.getpeername()[0])
+        return ""
+
+    @contextlib.contextmanager
+    def _borrow_socket(self) -> Iterator[socket.socket]:
+        connection = socket.socket(fileno=int(self.thread.connections["descriptor"][self.index]))
+        try:
+            yield connection
+        finally:
+            connection.detach()
+
     def _read_duration_s(self, field: struct.Struct) -> float:
         try:
-            connection = socket.socket(fileno=int(self.thread.connections["descriptor"][self.index]))
-            try:
+            with self._borrow_socket() as connection:
                 info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field.size)
-            finally:
-                connection.detach()
         except OSError:
             return math.inf
         return float(field.unpack(info)[0]) / 1000

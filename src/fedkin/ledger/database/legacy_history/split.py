@@ -8,7 +8,7 @@ import msgspec
 
 from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.database.history import write_manifest_edit
-from fedkin.ledger.database.tables import MANIFEST_SCHEMA
+from fedkin.ledger.database.tables import AUDIT_SCHEMA, MANIFEST_SCHEMA
 from fedkin.ledger.history.rows import MAX_KEY
 from fedkin.ledger.history.store import Manifest, ManifestEdit
 from fedkin.ledger.state import Upload
@@ -41,6 +41,7 @@ def split_database(connection: sqlite3.Connection, path: Path, history_directory
     (new_path := path.with_name(f"{path.name}-new")).unlink(missing_ok=True)
     with closing(sqlite3.connect(new_path.absolute().as_uri(), isolation_level=None, uri=True)) as writer:
         writer.executescript(f"PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {MANIFEST_SCHEMA}")
+        writer.execute(AUDIT_SCHEMA)
         writer.execute("ATTACH ? AS legacy", (get_read_only_uri(path),))
         for table in _STATE_TABLES:
             query = "SELECT sql FROM legacy.sqlite_master WHERE name = ?"

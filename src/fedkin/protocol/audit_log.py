@@ -1,0 +1,43 @@
+"""The entries of the audit log, and the JSON messages of its route."""
+
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta, Struct
+
+EntryKind: TypeAlias = Literal["change", "download", "refusal"]
+IDS_PER_MILLISECOND = 4096
+UNKNOWN_OUTCOME = "unknown"
+
+
+class AuditEntry(Struct, frozen=True, kw_only=True, gc=False):
+    """One request, or `request_count` equal ones."""
+
+    entry_id: Annotated[int, Meta(ge=0, le=2**62)]
+    """It rises with `time_s`."""
+    time_s: float
+    """Unix time of the first request, on the node that received it."""
+    kind: EntryKind
+    actor: str | None
+    """The name of the token. None for the refusals of unknown tokens."""
+    token_id: str | None = None
+    """Of a named token."""
+    address: str
+    """The peer of the connection, which may be a load balancer. For refusals, that of the last request."""
+    forwarded_for: str | None = None
+    """The header `X-Forwarded-For`, which the node cannot verify."""
+    node_index: int
+    operation: str
+    """The route's `operationId`."""
+    federation: str | None = None
+    client_ids: list[str] = []
+    details: str = ""
+    """The request's other parameters and its JSON body, without token hashes."""
+    outcome: str = UNKNOWN_OUTCOME
+    """`ok`, an error code, or `unknown` if the request is running or its node has failed meanwhile."""
+    request_count: int = 1
+
+
+class AuditPage(Struct, frozen=True):
+    entries: list[AuditEntry]
+    next_after_id: int | None
+    """The `after_id` of the next page, or None after the last one. An earlier page can be empty."""

@@ -1,0 +1,166 @@
+"""The audit log has every change and download, survives failures, and cannot be filled by others."""
+
+import json
+import random
+import time
+
+import pytest
+
+from fedkin.client.admin import AdminClient
+from fedkin.cluster.local.node_process import wait_until
+from fedkin.ledger import audit_log
+from fedkin.ledger.records import AuditRecord
+from fedkin.ledger.replica import open_replica
+from fedkin.protocol.audit_log import AuditEntry
+from fedkin.server.operations.audit_log import PAGE_SIZE
+from fedkin.testing import LocalCluster
+from tests.access.test_roles import list_operations, send_request
+from tests.archive import clusters
+from tests.http.raw_client import RawClient, create_parameters, read_response
+from tests.transfer.commands import run_command
+
+
+def read_entries(cluster, **fields):
+    entries = cluster.admin.iterate_audit_log()
+    return [each for each in entries if all(getattr(each, name) == fields[name] for name in fields)]
+
+
+def test_log_says_who_did_what_when_and_from_where(tmp_path):
+    with LocalCluster(1) as cluster:
+        start_time_s = time.time()
+        client, _ = clusters.create_federation(cluster)
+        cluster.create_federation("other", create_parameters(size=4))
+        token, info = cluster.admin.create_token("alice", "owner", federation="chain")
+        entry_count = len(read_entries(cluster))
+        assert clusters.sync_client(client, 2).status == client.send("GET", "/model").status == 200
+        with AdminClient(cluster.endpoints, token) as alice:
+            alice.list_clients("chain")
+            assert len(read_entries(cluster)) == entry_count
+            alice.update_settings("chain", {"neighbor_count": 7})
+            new_token = alice.rotate_client("chain", "b").token
+            for _ in range(3):
+                alice.get_upload("chain", "a", 1)
+            RawClient(cluster, token).send("DELETE", "/v1/federations/chain/clients/x%0Ay/credential")
+            assert {each.federation for each in alice.iterate_audit_log()} == {"chain"}
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "backup")
+        cluster.admin.revoke_token("alice")
+
+        output = run_command(cluster, "audit", "log", "--json", "--actor", "alice", "--since", "1h")
+        entries = json.loads(output)
+        fields = "operation", "client_ids", "details", "outcome", "request_count"
+        assert [tuple(each[name] for name in fields) for each in entries] == [
+            ("update_settings", [], '{"neighbor_count":7}', "ok", 1),
+            ("set_credentials", ["b"], '{"replace":true}', "ok", 1),
+            ("get_upload", ["a"], '{"sequence":"1"}', "ok", 3),
+            ("revoke_client", ["x\ny"], "", "invalid_request", 1),
+        ]
+        for entry in entries:
+            assert (entry["address"], entry["token_id"]) == ("127.0.0.1", info.token_id)
+            assert start_time_s <= entry["time_s"] <= time.time()
+        assert read_entries(cluster, operation="read_export_payloads", actor="admin", kind="download")
+        assert '"alice"' in read_entries(cluster, operation="revoke_token", federation="chain")[0].details
+        table = run_command(cluster, "audit", "log")
+        assert len(table.splitlines()) == len(read_entries(cluster)) + 1
+        assert not any(each in table + cluster.get_log_path(0).read_text() for each in (token, new_token))
+
+
+def test_every_change_and_every_download_of_the_route_table_is_logged():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        clusters.sync_client(RawClient.enroll(cluster, "chain", "store"), 1)
+        owner, expected = RawClient(cluster, cluster.admin.create_token("alice", "owner")[0]), set()
+        for name, method, template, _ in list_operations(cluster):
+            response = send_request(owner, method, template, "chain")
+            if response.status != 401 and (
+                method != "GET" or response.headers["content-type"] != "application/json"
+            ):
+                expected.add(name)
+        assert {"get_upload", "get_model", "erase_client", "read_export_page"} < expected
+        assert expected <= {each.operation for each in read_entries(cluster, actor="alice")}
+
+
+def test_refusals_are_counted_and_long_logs_are_paged():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        viewer = RawClient(cluster, cluster.admin.create_token("helpdesk", "viewer")[0])
+        for index in range(100):
+            path = f"/v1/federations/f{index}"
+            RawClient(cluster, f"wrong-{index}").send("GET", f"{path}/clients/c{index}/model")
+            RawClient(cluster, f"fkt1_{index}").send("DELETE", path, headers={"X-Forwarded-For": index})
+            viewer.send("GET", f"{path}/parameters")
+        assert [
+            (each.actor, each.outcome, each.request_count) for each in read_entries(cluster, kind="refusal")
+        ] == [
+            (None, "authentication_failed", 200),
+            ("helpdesk", "permission_denied", 100),
+        ]
+        admin = RawClient(cluster, cluster.admin_token)
+        for index in range(PAGE_SIZE + 1):
+            admin.send("DELETE", f"/v1/tokens/{index}")
+        details = [each.details for each in read_entries(cluster, operation="revoke_token")]
+        assert details == [f'{{"token_id":"{index}"}}' for index in range(PAGE_SIZE + 1)]
+
+
+def test_token_that_is_revoked_before_the_end_of_its_body_changes_nothing():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        operator = RawClient(cluster, cluster.admin.create_token("alice", "operator")[0])
+        body = json.dumps({"token_hashes": {"store": "0" * 64}}).encode()
+        headers = {"Content-Length": len(body), "Expect": "100-continue"}
+        with operator.connect() as connection:
+            connection.sendall(operator.create_head("POST", "/v1/federations/chain/credentials", headers))
+            assert connection.recv(4096).startswith(b"HTTP/1.1 100")
+            cluster.admin.revoke_token("alice")
+            connection.sendall(body)
+            read_response(connection).assert_error(401, "authentication_failed", "revoked")
+        assert not cluster.admin.list_clients("chain")
+
+
+def test_entry_survives_the_loss_of_its_node_and_a_restart_of_all():
+    with LocalCluster(3) as cluster:
+        clusters.create_federation(cluster)
+        assert clusters.send_admin_request(cluster, "GET", "/clients/a/uploads/1").status == 200
+        cluster.wipe_node(0)
+        (entry,) = read_entries(cluster, operation="get_upload")
+        cluster.start_node(0)
+        clusters.kill_nodes(cluster)
+        clusters.start_nodes(cluster)
+        for index in range(3):
+            page = clusters.send_admin_request(cluster, "GET", "/v1/audit-log", node_index=index).json
+            assert entry.entry_id in [each["entry_id"] for each in page["entries"]]
+        for index in (1, 2):
+            cluster.kill_node(index)
+        wait_until(lambda: RawClient(cluster).send("GET", "/servingz").status == 503, "node 0 has no quorum")
+        response = clusters.send_admin_request(cluster, "GET", "/clients/b/model?min_version=0")
+        assert response.status == 503, "a download that cannot be logged is refused"
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_full_log_keeps_the_entries_of_quiet_tokens_and_equals_its_checkpoint(
+    tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
+    monkeypatch.setattr(audit_log, "MAX_REFUSAL_BYTES", 2_000)
+    generator, replica, quiet_ids = random.Random(seed), open_replica(tmp_path / "ledger.sqlite", 1), set()
+    for position in range(1, 2000):
+        is_quiet = position % 100 == 1
+        actor, kind = (
+            ("admin", "change")
+            if is_quiet
+            else generator.choice([("admin", "download"), ("noisy", "change"), ("noisy", "refusal")])
+        )
+        entry = AuditEntry(
+            entry_id=position, time_s=0.0, kind=kind, actor=actor, address="", node_index=0, operation="x"
+        )
+        quiet_ids |= {position} if is_quiet else set()
+        for revision in generator.sample(range(3), 3):
+            replica.machine.apply(position, AuditRecord(entry, revision, actor))
+        if generator.random() < 0.01:
+            await replica.write_checkpoint()
+            replica.state.audit_log = replica.database.load_state().audit_log
+    await replica.write_checkpoint()
+    rows = replica.state.audit_log.rows
+    assert replica.database.load_state().audit_log.rows == rows
+    replica.database.close()
+    assert quiet_ids <= rows.keys() and {each.revision for each in rows.values()} == {2}
+    assert 21_000 < sum(len(each.content) for each in rows.values()) <= 22_000
