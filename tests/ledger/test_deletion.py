@@ -57,6 +57,7 @@ async def test_rows_are_removed_also_on_a_node_that_missed_the_deletion(tmp_path
     await copy_history(sender, receiver, tmp_path / "export")
     for name, replica in ("sender", sender), ("receiver", receiver):
         run_maintenance(replica)
+        assert replica.database.purge_deleted_bytes()
         assert (replica.history_gap, count_rows(tmp_path / name)) == (None, 0)
 
 

@@ -18,6 +18,8 @@ import pytest
 from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.replica_check import DigestReply, ReplicaCheck
 from fedkin.ledger.database import Database
+from fedkin.ledger.database.checkpoints import read_state
+from fedkin.ledger.database.clients import copy_client, write_clients
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
 from fedkin.ledger.ledger import Ledger
@@ -31,7 +33,6 @@ from fedkin.ledger.records import (
     encode_entry,
     encode_record,
 )
-from fedkin.ledger.state import ClientRow
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.node import Node
 from fedkin.testing import LocalCluster
@@ -226,15 +227,14 @@ def test_diverged_node_does_not_answer_while_the_log_is_full(tmp_path):
         client = enroll_client(cluster).select_node(2)
         path = cluster.get_data_directory(2) / "ledger.sqlite"
         with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-            ((data,),) = wait_until(
-                lambda: connection.execute("SELECT data FROM clients").fetchall(), "a row"
-            )
+            wait_until(lambda: connection.execute("SELECT data FROM clients").fetchall(), "a row")
             cluster.stop_node(0)
             cluster.admin.update_settings("f", {"neighbor_count": 7})  # Node 0 applies it after the upgrade.
             for index in (1, 2):
                 cluster.stop_node(index)
-            row = msgspec.structs.replace(decode_row("clients", data, ClientRow), base_version=7)
-            connection.execute("UPDATE clients SET data = ?", (encode_row(row),))
+            (stored,) = read_state(connection, path, 3).federations["f"].clients_by_index
+            stored.base_version = 7
+            write_clients(connection, [copy_client(stored)])
         (tmp_path / "upgraded").touch()
         for index in range(3):
             cluster.start_node(index, wait=False)

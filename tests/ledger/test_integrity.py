@@ -52,7 +52,7 @@ def get_root_page(path, name):
     ("text", "offset", "mask"),
     [
         (b"CREATE TABLE cluster", 2, 0x80),
-        (b"client_index INTEGER, data", 22, 1),
+        (b"client_index INTEGER, padding", 22, 1),
         (b"SQLite format", 18, 4),
         (b"SQLite format", 47, 1),
     ],

@@ -100,12 +100,12 @@ def test_import_assigns_each_upload_one_rising_id_in_any_order_of_delivery(sourc
         ImportUploadsRecord("g", [0, *source_ids][start], uploads[start : start + 3])
         for start in range(0, len(uploads), 3)
     ]
+    state, stored = driver.machine.state, {}
     for sequence, index in enumerate([*deliveries, *range(len(batches))], 1):
         driver.apply(driver.create_upload("a", sequence) if index < 0 else batches[index % len(batches)])
-    progress, stored = (
-        driver.machine.state.federations["g"].lifecycle.imported,
-        {each.upload_id: each for each in driver.machine.changes.list_uploads(driver.machine.state)},
-    )
+        found = driver.machine.changes.find_uploads(state, range(state.cluster.last_upload_id + 1))
+        stored |= {each.upload_id: each for each in found}
+    progress = state.federations["g"].lifecycle.imported
     assert list(stored) == sorted(stored)
     assert len(stored) == len(source_ids) + sum(index < 0 for index in deliveries)
     assert [stored[progress.get_upload_id(each)].digest for each in source_ids] == [

@@ -10,8 +10,7 @@ import pytest
 
 from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.client.client import Client
-from fedkin.ledger import state
-from fedkin.ledger.database.damage import decode_row
+from fedkin.ledger.database.checkpoints import read_state
 from fedkin.protocol.errors import AuthenticationError, ExpiredError, InvalidRequestError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -53,11 +52,13 @@ def read_profile(cluster, federation, client_id, sequence):
     profiles = []
 
     def find_profile():
-        with contextlib.closing(sqlite3.connect(cluster.get_data_directory(0) / "ledger.sqlite")) as database:
-            rows = database.execute("SELECT data FROM clients WHERE federation = ?", (federation,)).fetchall()
-        for client in (decode_row("clients", data, state.ClientRow) for (data,) in rows):
-            if client.client_id == client_id and client.upload and client.upload.sequence == sequence:
-                profiles.append(client.profile)
+        with contextlib.closing(
+            sqlite3.connect(path := cluster.get_data_directory(0) / "ledger.sqlite")
+        ) as database:
+            database.execute("BEGIN")
+            stored = read_state(database, path, cluster.node_count).federations.get(federation)
+        if stored and (client := stored.clients.get(client_id)) and client.highest_sequence == sequence:
+            profiles.append(client.profile)
         return bool(profiles)
 
     wait_until(find_profile, "the profile is checkpointed")

@@ -18,7 +18,7 @@ async def test_garbage_is_found_without_an_object_for_every_fragment(tmp_path):
     replica = open_replica(tmp_path / "ledger")
     driver = LedgerDriver(3, replica.machine, upload_retention_s=4)
     add_syncs(driver, [1, 2])
-    attempt_ids = [upload.attempt_id for upload in replica.machine.changes.list_uploads(replica.state)]
+    attempt_ids = replica.machine.changes.get_upload_rows()["attempt_id"].tolist()
     orphan_id = create_attempt_id(driver.cluster.position)
     driver.advance_time(30)
     await replica.write_checkpoint()

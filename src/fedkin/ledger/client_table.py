@@ -72,6 +72,15 @@ class ClientTable:
         return int(self._header["latest_count"])
 
     @property
+    def change_sum(self) -> int:
+        """The sum of the column `changed_round_id`, modulo 2**63."""
+        return int(self._header["change_sum"]) % 2**63
+
+    @change_sum.setter
+    def change_sum(self, total: int) -> None:
+        self._header["change_sum"] = total % 2**63
+
+    @property
     def columns(self) -> NDArray[np.void]:
         """A view with one row of `CLIENT_DTYPE` for each client."""
         return self.rows[: self.client_count]
@@ -157,7 +166,7 @@ class ClientTable:
         """Derive the totals from rows that were written as bytes."""
         columns = self.columns
         self._header["latest_count"] = np.count_nonzero(columns["upload"]["federation_id"])
-        self.upload_count = int(columns["last_ordinal"].max(initial=self.upload_count))
+        self.change_sum = int(columns["changed_round_id"].sum())
         self.erased_indexes = set(np.flatnonzero(columns["erased_sequence"]).tolist())
 
     def _set_arrays(self, rows: NDArray[np.void], groups: list[NDArray[np.void]]) -> None:

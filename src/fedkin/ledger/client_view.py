@@ -41,8 +41,11 @@ def _create_column(*path: str) -> Any:
     return property(get_value, set_value)
 
 
-class Client(msgspec.Struct, ClientQueries, gc=False):
-    """It has the attributes of `ClientRow`. Each read of `upload` or `model` creates a new object."""
+class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
+    """It has the attributes of `ClientRow`. Each read of `upload` or `model` creates a new object.
+
+    Checkpoints store its fields, so they must be immutable, and a new one must be last and have a default.
+    """
 
     table: ClientTable
     client_id: str
@@ -57,9 +60,9 @@ class Client(msgspec.Struct, ClientQueries, gc=False):
     erasure_base_version: int = 0
 
     credential_generation = _create_column("credential_generation")
-    changed_round_id = _create_column("changed_round_id")
     base_version = _create_column("base_version")
     max_late_sequence = None
+    _changed_round_id = _create_column("changed_round_id")
     _has_token = _create_column("has_token")
     _erased_sequence = _create_column("erased_sequence")
     _last_sequence = _create_column("last_sequence")
@@ -73,6 +76,16 @@ class Client(msgspec.Struct, ClientQueries, gc=False):
     def version(self) -> int:
         version: int = self._model_version if self._has_model else self.base_version
         return version
+
+    @property
+    def changed_round_id(self) -> int:
+        round_id: int = self._changed_round_id
+        return round_id
+
+    @changed_round_id.setter
+    def changed_round_id(self, round_id: int) -> None:
+        self.table.change_sum += round_id - self._changed_round_id
+        self._changed_round_id = round_id
 
     @property
     def token_hash(self) -> str | None:

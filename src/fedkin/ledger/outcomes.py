@@ -116,16 +116,6 @@ class Changes:
             np.frombuffer(b"".join([each.weights for each in rounds]), np.float64),
         )
 
-    def list_uploads(self, state: LedgerState) -> list[Upload]:
-        """Return all uploads in the order of their ids. Those of deleted federations may be missing."""
-        uploads = [*convert_uploads(state, self.get_upload_rows()), *self.uploads.copy().values()]
-        return sorted(uploads, key=lambda upload: upload.upload_id)
-
-    def list_models(self, state: LedgerState) -> list[Model]:
-        """Return all models in the order of their positions. Those of deleted federations may be missing."""
-        models = [*_convert_models(state, self.get_model_rows()), *self.models]
-        return sorted(models, key=lambda model: model.round_id)
-
     def find_uploads(self, state: LedgerState, upload_ids: Sequence[int]) -> list[Upload]:
         rows = self.get_upload_rows()
         uploads = convert_uploads(state, rows[np.isin(rows["upload_id"], upload_ids)])

@@ -47,7 +47,6 @@ CLIENT_DTYPE = np.dtype(
         ("has_erased_input", "<i8"),
         ("changed_round_id", "<i8"),
         ("has_profile", "<i8"),
-        ("last_ordinal", "<i8"),  # Of the upload that was applied last, which need not be `upload`.
         ("self_weight", "<f8"),
         ("upload", UPLOAD_ROW_DTYPE),  # This and `model` are absent if their `federation_id` is 0.
         ("model", MODEL_ROW_DTYPE),
@@ -63,6 +62,7 @@ TABLE_HEADER_DTYPE = np.dtype(
         ("client_count", "<i8"),
         ("upload_count", "<i8"),
         ("latest_count", "<i8"),
+        ("change_sum", "<i8"),
         ("clients_address", "<i8"),
         ("profile_header_address", "<i8"),
         ("group_count", "<i8"),

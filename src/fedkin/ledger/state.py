@@ -236,9 +236,14 @@ class Federation:
         return client.get_credential() if client else CredentialState(0, 0, None, 0)
 
     def add_client(self, client_id: str) -> Client:
-        client = self.clients[client_id] = Client(self.table, client_id, self.table.add_row())
-        self.clients_by_index.append(client)
+        self.attach_client(client := Client(self.table, client_id, self.table.client_count))
         return client
+
+    def attach_client(self, client: Client) -> None:
+        """`client` must have the next index."""
+        self.table.add_row()
+        self.clients[client.client_id] = client
+        self.clients_by_index.append(client)
 
     def list_erased_clients(self) -> list[Client]:
         return [self.clients_by_index[index] for index in sorted(self.table.erased_indexes)]

@@ -1,19 +1,19 @@
 """Converts the state to rows and back."""
 
-import itertools
 import sqlite3
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from fedkin.ledger.audit_log import AuditLog, AuditRow
+from fedkin.ledger.database.clients import ClientCopy, copy_client, read_clients, write_clients
 from fedkin.ledger.database.damage import (
     InvalidRowError,
     decode_row,
     encode_row,
 )
-from fedkin.ledger.database.deletion import delete_federation_state
 from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
     ClusterRow,
@@ -24,7 +24,6 @@ from fedkin.ledger.history.update import HistoryUpdate, create_history_update
 from fedkin.ledger.levels import check_level
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import (
-    ClientRow,
     Federation,
     FederationDefinition,
     LedgerState,
@@ -32,20 +31,15 @@ from fedkin.ledger.state import (
     create_state,
 )
 
-# An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
-_UPDATED_TABLE_KEYS = {
-    "cluster": "id",
-    "federations": "name",
-    "clients": "federation, client_index",
-    "audit_log": "entry_id",
-}
-
 
 class Checkpoint(NamedTuple):
-    """Encoded rows by table, taken from the state at one position."""
+    """What has changed in the state, copied at one position."""
 
     position: int
-    rows: dict[str, list[tuple[Any, ...]]]
+    cluster_row: bytes
+    federation_rows: list[tuple[str, bytes]]
+    audit_rows: list[tuple[int, bytes]]
+    clients: list[ClientCopy]
     definitions: list[FederationDefinition]
     """Not encoded, because they are large and nearly always stored already."""
     deleted_federations: list[str]
@@ -59,21 +53,13 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     counts = {name: each.table.upload_count for name, each in state.federations.items()}
     cluster = replace(state.cluster, stored_upload_counts=counts)
-    rows: dict[str, list[tuple[Any, ...]]] = {
-        "cluster": [(0, encode_row(ClusterRow(cluster, _count_clients(state), _sum_changes(state))))],
-        "federations": [(each.name, _encode_federation(each)) for each in federations],
-        "clients": [
-            (each.table.federation, each.index, encode_row(each.get_row()))
-            for each in changes.list_clients(state)
-        ],
-    }
     audit_rows = state.audit_log.rows
-    rows["audit_log"] = [
-        (key, encode_row(audit_rows[key])) for key in changes.audit_entry_ids if key in audit_rows
-    ]
     return Checkpoint(
         state.cluster.position,
-        rows,
+        encode_row(ClusterRow(cluster, _count_clients(state), _sum_changes(state))),
+        [(each.name, _encode_federation(each)) for each in federations],
+        [(key, encode_row(audit_rows[key])) for key in changes.audit_entry_ids if key in audit_rows],
+        list(map(copy_client, changes.list_clients(state))),
         [each.definition for each in federations],
         state.cluster.deleted_federations.copy(),
         list(changes.imported_names),
@@ -86,25 +72,33 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
 def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None:
     """The caller begins the transaction."""
     write_format_version(writer, "main", checkpoint.level)
-    stored_names = {name for (name,) in writer.execute("SELECT name FROM definitions")}
+    stored_names = set(_read_names(writer))
     for name in stored_names.intersection(checkpoint.imported_names + checkpoint.deleted_federations):
-        delete_federation_state(writer, name)
+        writer.execute("DELETE FROM federations WHERE name = ?", (name,))
+        writer.execute("DELETE FROM definitions WHERE name = ?", (name,))
         stored_names.remove(name)
     writer.executemany(
-        "INSERT INTO definitions VALUES (?, ?)",
+        "INSERT INTO definitions (name, data) VALUES (?, ?)",
         ((each.name, encode_row(each)) for each in checkpoint.definitions if each.name not in stored_names),
     )
+    writer.execute("REPLACE INTO cluster (id, data) VALUES (0, ?)", (checkpoint.cluster_row,))
     writer.executemany("DELETE FROM audit_log WHERE entry_id = ?", zip(checkpoint.removed_audit_ids))
-    for table, rows in checkpoint.rows.items():
-        key = _UPDATED_TABLE_KEYS.get(table)
-        conflict_clause = f"({key}) DO UPDATE SET data = excluded.data" if key else "DO NOTHING"
-        for start in range(0, len(rows), ROWS_PER_STATEMENT):
-            group = rows[start : start + ROWS_PER_STATEMENT]
-            values = ",".join([f"({','.join('?' * len(group[0]))})"] * len(group))
-            writer.execute(
-                f"INSERT INTO {table} VALUES {values} ON CONFLICT {conflict_clause}",
-                list(itertools.chain.from_iterable(group)),
-            )
+    _replace_rows(writer, "federations", checkpoint.federation_rows)
+    _replace_rows(writer, "audit_log", checkpoint.audit_rows)
+    write_clients(writer, checkpoint.clients)
+
+
+def _replace_rows(writer: sqlite3.Connection, table: str, rows: Sequence[tuple[object, bytes]]) -> None:
+    for start in range(0, len(rows), ROWS_PER_STATEMENT):
+        group = rows[start : start + ROWS_PER_STATEMENT]
+        values = [value for row in group for value in row]
+        writer.execute(f"REPLACE INTO {table} VALUES {','.join(['(?,?)'] * len(group))}", values)
+
+
+def _read_names(connection: sqlite3.Connection) -> list[str]:
+    """SQLite releases the GIL for each result, which is slow beside a busy event loop, so they are joined."""
+    (text,) = connection.execute("SELECT group_concat(name, '/') FROM definitions").fetchone()
+    return text.split("/") if text else []
 
 
 def read_state(
@@ -117,34 +111,36 @@ def read_state(
     for (data,) in reader.execute("SELECT data FROM cluster"):
         state.cluster, client_counts, change_sum = decode_row("cluster", data, ClusterRow)
     check_level(state.cluster.level)
-    query = "SELECT d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
-    for definition, data in reader.execute(query):
-        row = decode_row("federations", data, FederationRow)
-        federation = Federation(
-            decode_row("definitions", definition, FederationDefinition),
-            row.settings,
-            row.settings_generation,
-            row.retention,
-            row.lifecycle or Lifecycle(),
-        )
+    for federation in read_federations(reader):
         federation.table.upload_count = state.cluster.stored_upload_counts.pop(federation.name, 0)
         state.add_federation(federation)
-    for name, data in reader.execute("SELECT federation, data FROM clients ORDER BY 1, client_index"):
-        client, owner = decode_row("clients", data, ClientRow), state.federations.get(name)
-        if owner and client.index == len(owner.clients):
-            owner.add_client(client.client_id).set_row(client)
+    read_clients(reader, state.federations_by_id)
     audit_rows = reader.execute("SELECT data FROM audit_log")
     state.audit_log = AuditLog(decode_row("audit_log", data, AuditRow) for (data,) in audit_rows)
     if _count_clients(state) != client_counts:
         raise InvalidRowError("a row of table cluster, federations or clients is missing")
-    if _has_later_rows(reader, state):
+    if _has_later_rows(state):
         raise InvalidRowError(f"it has rows from after its checkpoint at position {state.cluster.position}")
     if change_sum not in (None, _sum_changes(state)):
         raise InvalidRowError("it has rows of different checkpoints, as after a restore over existing files")
     return state
 
 
-def _has_later_rows(reader: sqlite3.Connection, state: LedgerState) -> bool:
+def read_federations(reader: sqlite3.Connection) -> Iterator[Federation]:
+    """They have no clients yet."""
+    query = "SELECT d.data, f.data FROM definitions AS d JOIN federations AS f USING (name)"
+    for definition, data in reader.execute(query):
+        row = decode_row("federations", data, FederationRow)
+        yield Federation(
+            decode_row("definitions", definition, FederationDefinition),
+            row.settings,
+            row.settings_generation,
+            row.retention,
+            row.lifecycle or Lifecycle(),
+        )
+
+
+def _has_later_rows(state: LedgerState) -> bool:
     """SQLite drops its write-ahead log from a damaged frame on, and lays the rest over newer pages.
 
     Every checkpoint writes the cluster's row, so that row is then the oldest.
@@ -158,10 +154,10 @@ def _has_later_rows(reader: sqlite3.Connection, state: LedgerState) -> bool:
         ):
             return True
         # An imported client keeps the round id of its source.
-        round_ids = (
-            () if lifecycle.imported else (each.changed_round_id for each in federation.clients_by_index)
+        last_round_id = (
+            0 if lifecycle.imported else federation.table.columns["changed_round_id"].max(initial=0)
         )
-        if max(round_ids, default=0) > federation.get_round_id(cluster.position):
+        if last_round_id > federation.get_round_id(cluster.position):
             return True
     return False
 
@@ -179,7 +175,7 @@ def _sum_changes(state: LedgerState) -> int:
     total = 0
     for federation in state.federations.values():
         total += federation.settings_generation + federation.lifecycle.generation
-        total += int(federation.table.columns["changed_round_id"].sum())
+        total += federation.table.change_sum
     return total % 2**63
 
 

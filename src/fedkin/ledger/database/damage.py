@@ -43,7 +43,10 @@ class SuspectedDamageError(DamagedDatabaseError):
 
 
 def encode_row(value: object) -> bytes:
-    data = msgspec.msgpack.encode(value)
+    return add_checksum(msgspec.msgpack.encode(value))
+
+
+def add_checksum(data: bytes) -> bytes:
     return zlib.crc32(data).to_bytes(_CHECKSUM_BYTES) + data
 
 

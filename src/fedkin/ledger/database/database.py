@@ -1,5 +1,6 @@
 """The connections to `ledger.sqlite` and their transactions, which also commit the history's files."""
 
+import itertools
 import sqlite3
 import threading
 import time
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.ledger.database import checkpoints, deletion, integrity, snapshots
+from fedkin.ledger.database import checkpoints, clients, integrity, snapshots
 from fedkin.ledger.database.checkpoints import Checkpoint
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
@@ -25,9 +26,10 @@ from fedkin.ledger.database.damage import (
 from fedkin.ledger.database.history import read_gap, read_manifest, write_gap, write_manifest_edit
 from fedkin.ledger.database.legacy_history.conversion import LegacyHistory
 from fedkin.ledger.database.legacy_history.split import LEGACY_FILE_NAME, has_legacy_history, split_database
-from fedkin.ledger.database.migrations import prepare_tables
+from fedkin.ledger.database.migrations import get_schema, prepare_tables
 from fedkin.ledger.database.tables import (
     FORMAT_VERSION,
+    PAGE_BYTES,
     STATE_TABLES,
     read_cluster_state,
     write_format_version,
@@ -64,6 +66,12 @@ class Database:
         self._node_count = node_count
         self._slice_by_node = slice_by_node
         self._write_lock = threading.Lock()
+        self._import_lock = threading.Lock()
+        """Keeps the clients that an import has staged from being deleted. It precedes `_write_lock`."""
+        self._federation_ids: set[int] | None = None
+        """Those of the stored state, once it is loaded."""
+        self._has_obsolete_rows = True
+        """False if the table `clients` is known to have only current rows."""
         self._store = HistoryStore(get_history_directory(path), self._write_lock, self._commit_manifest)
         self.history = History(self._store)
         self.history_maintenance = HistoryMaintenance(self._store)
@@ -98,7 +106,7 @@ class Database:
             if has_legacy_history(self._writer):
                 split_database(self._writer, self._path, self._store.directory)
                 self._writer = self._open_connection()
-            integrity.verify_schema(self._writer)
+            integrity.verify_schema(self._writer, get_schema(version))
         self._writer.execute("PRAGMA cache_size = -65536")
         self._writer.execute("PRAGMA secure_delete = ON")
         self._checkpoint_wal("TRUNCATE")  # A transaction that has filled the disk leaves a log of its size.
@@ -129,24 +137,33 @@ class Database:
                 self._store.load_policies(describe_state(state), has_gap=read_gap(reader) is not None)
             except ValueError as error:
                 raise InvalidRowError(str(error)) from error
+            with self._write_lock:
+                self._federation_ids = set(state.federations_by_id)
             return state
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
         try:
-            with (
-                self._detect_damage(),
-                self._write_lock,
-                self._store.append_update(checkpoint.history) as edit,
-                self._write_transaction() as writer,
-            ):
-                checkpoints.write_checkpoint(writer, checkpoint)
-                write_manifest_edit(writer, edit)
+            with self._detect_damage(), self._write_lock:
+                with (
+                    self._store.append_update(checkpoint.history) as edit,
+                    self._write_transaction() as writer,
+                ):
+                    checkpoints.write_checkpoint(writer, checkpoint)
+                    write_manifest_edit(writer, edit)
+                federation_ids = set(checkpoint.history.federation_ids.values())
+                self._has_obsolete_rows |= not federation_ids.issuperset(self._federation_ids or ())
+                self._federation_ids = federation_ids
         except OSError as error:
             if error.errno not in NO_SPACE_ERRORS:
                 raise
             full_error = sqlite3.OperationalError(str(error))
             full_error.sqlite_errorcode = sqlite3.SQLITE_FULL
             raise full_error from error
+        try:
+            self._delete_obsolete_rows()
+        except sqlite3.OperationalError as error:  # The checkpoint is synced, and the next one tries again.
+            if not is_disk_full(error):
+                raise
 
     def load_history_gap(self) -> HistoryGap | None:
         with self._detect_damage(), closing(self._open_connection()) as reader:
@@ -177,11 +194,15 @@ class Database:
             raise sqlite3.DatabaseError(f"snapshot at {cluster.position} is not ahead of {after_position}")
 
         def commit_state(edit: ManifestEdit) -> None:
+            self._federation_ids = None
             with self._attach_snapshot(path), self._detect_damage(), self._write_transaction() as writer:
-                snapshots.import_state(writer, cluster, mark)
+                snapshots.import_state(writer, cluster, mark, generation)
                 write_manifest_edit(writer, edit)
 
-        with closing(sqlite3.connect(path)) as snapshot:
+        while self._delete_obsolete_rows():  # Those of a failed import would take space again.
+            pass
+        with self._import_lock, closing(sqlite3.connect(path)) as snapshot:
+            generation = self._stage_clients(path)
             kept_ranges = HistoryGap(-1, mark.upload_id, -1, mark.position)
             blocks = snapshots.iterate_upload_blocks(snapshot)
             transfer.import_retained_uploads(self._store, cluster.position, kept_ranges, blocks, commit_state)
@@ -199,11 +220,36 @@ class Database:
 
     def purge_deleted_bytes(self) -> bool:
         """Remove all copies of deleted sketches and parameters. Return False if a reader prevents it."""
+        while self._delete_obsolete_rows():
+            pass
         with self._detect_damage(), self._write_lock:
-            with self._write_transaction() as writer:
-                deletion.rewrite_state_tables(writer)
             is_busy, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
-            return not is_busy
+            return not (is_busy or self._has_obsolete_rows)
+
+    def _delete_obsolete_rows(self) -> bool:
+        """Delete some rows of deleted federations and replaced states. Return whether to call it again."""
+        with self._detect_damage(), self._import_lock, self._write_lock:
+            if not self._has_obsolete_rows or self._federation_ids is None:
+                return False
+            with self._write_transaction() as writer:
+                has_more_rows = clients.delete_obsolete_rows(writer, self._federation_ids)
+            self._has_obsolete_rows = has_more_rows
+            return has_more_rows
+
+    def _stage_clients(self, path: Path) -> int:
+        """Copy the clients of a snapshot in small transactions, and return their generation."""
+        with self._detect_damage(), self._write_lock:
+            generation, self._has_obsolete_rows = clients.find_unused_generation(self._writer), True
+        for start in itertools.count(0, clients.ROWS_PER_TRANSACTION):
+            with (
+                self._write_lock,
+                self._attach_snapshot(path),
+                self._detect_damage(),
+                self._write_transaction() as writer,
+            ):
+                if not snapshots.stage_clients(writer, generation, start):
+                    break
+        return generation
 
     def _commit_manifest(self, edit: ManifestEdit) -> None:
         with self._detect_damage(), self._write_transaction() as writer:
@@ -297,6 +343,7 @@ class Database:
         connection = sqlite3.connect(self._path, timeout=30, isolation_level=None, check_same_thread=False)
         try:
             connection.executescript(
+                f"PRAGMA page_size = {PAGE_BYTES};"
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;"
                 "PRAGMA temp_store = MEMORY;"  # Otherwise statement journals go to the system's TMPDIR.
             )

@@ -9,7 +9,6 @@ from contextlib import closing
 from pathlib import Path
 
 from fedkin.ledger.database.damage import InvalidPageError, InvalidRowError
-from fedkin.ledger.database.tables import SCHEMA
 
 _SCHEMA_QUERY = (
     "SELECT CAST(type || ' ' || name || ' ' || tbl_name || coalesce(sql, '') AS BLOB) FROM sqlite_master"
@@ -27,9 +26,9 @@ def verify_header(path: Path) -> None:
         raise InvalidRowError("its header has an unknown file format")
 
 
-def verify_schema(connection: sqlite3.Connection) -> None:
+def verify_schema(connection: sqlite3.Connection, schema: str) -> None:
     with closing(sqlite3.connect(":memory:")) as reference:
-        reference.executescript(SCHEMA)
+        reference.executescript(schema)
         if not set(reference.execute(_SCHEMA_QUERY)) <= set(connection.execute(_SCHEMA_QUERY)):
             raise InvalidRowError("its schema differs from that of its format version")
 

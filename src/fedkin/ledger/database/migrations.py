@@ -1,13 +1,16 @@
-"""Upgrades a file of an earlier format version. Versions 2 to 8 only add trailing fields to rows."""
+"""Upgrades a file of an earlier format version. Versions 2 to 7 only add trailing fields to rows."""
 
 import sqlite3
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from fedkin.ledger.database.checkpoints import read_federations
+from fedkin.ledger.database.clients import copy_client, write_clients
 from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.database.tables import (
     SCHEMA,
+    STATE_SCHEMA,
     ClusterRow,
     FederationRow,
     check_format_version,
@@ -18,6 +21,20 @@ from fedkin.protocol.transfer import MAX_COUNTER
 
 _FIRST_LEVEL_VERSION = FORMATS_BY_LEVEL[1].ledger_file
 """Only a checkpoint raises a file beyond it, since the cluster may still be at the previous level."""
+_RELEASED_SCHEMA = """
+CREATE TABLE history_gap (data BLOB NOT NULL);
+CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
+CREATE TABLE definitions (name TEXT PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE federations (name TEXT PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE clients (
+    federation TEXT, client_index INTEGER, data BLOB NOT NULL, PRIMARY KEY (federation, client_index)
+);
+"""
+"""The state of versions 1 to 7."""
+
+
+def get_schema(version: int) -> str:
+    return _RELEASED_SCHEMA if version < _FIRST_LEVEL_VERSION else SCHEMA
 
 
 def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None:
@@ -30,9 +47,29 @@ def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None
             if version < 3:
                 _discard_inconsistent_imports(writer)
                 _limit_versions(writer)
+            _convert_state_tables(writer)
             writer.execute(f"PRAGMA user_version = {_FIRST_LEVEL_VERSION}")
     else:
         check_format_version(path, version)
+
+
+def _convert_state_tables(writer: sqlite3.Connection) -> None:
+    """The clients were rows of `ClientRow`, and no table had padding. `read_state` detects a missing row."""
+    tables = ("cluster", "definitions", "clients")
+    for table in tables:
+        writer.execute(f"ALTER TABLE {table} RENAME TO released_{table}")
+    for statement in STATE_SCHEMA.split(";"):  # `executescript` would commit.
+        writer.execute(statement)
+    writer.execute("INSERT INTO cluster (id, data) SELECT id, data FROM released_cluster")
+    writer.execute("INSERT INTO definitions (name, data) SELECT name, data FROM released_definitions")
+    query = "SELECT data FROM released_clients WHERE federation = ? ORDER BY client_index"
+    for federation in read_federations(writer):
+        for (data,) in writer.execute(query, (federation.name,)):
+            if (row := decode_row("clients", data, ClientRow)).index == len(federation.clients):
+                federation.add_client(row.client_id).set_row(row)
+        write_clients(writer, map(copy_client, federation.clients_by_index))
+    for table in tables:
+        writer.execute(f"DROP TABLE released_{table}")
 
 
 def _discard_inconsistent_imports(writer: sqlite3.Connection) -> None:

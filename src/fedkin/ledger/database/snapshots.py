@@ -3,9 +3,11 @@
 Such a file is attached as the schema `snapshot`. It holds the state and the retained uploads.
 """
 
+import json
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 
+from fedkin.ledger.database import clients
 from fedkin.ledger.database.damage import (
     decode_row,
     encode_row,
@@ -23,15 +25,38 @@ from fedkin.ledger.history.transfer import HistoryGap
 from fedkin.ledger.rules.backfill import get_gap_start
 from fedkin.ledger.state import (
     ClusterState,
+    Lifecycle,
     TimeMark,
+    compute_federation_id,
 )
+
+_SMALL_TABLES = {
+    "cluster": "id, data",
+    "definitions": "name, data",
+    "federations": "name, data",
+    "audit_log": "entry_id, data",
+}
+"""With the columns that a snapshot has."""
 
 
 def export_state(connection: sqlite3.Connection) -> None:
     """Raises `InvalidRowError` if this node's own rows are damaged."""
-    for table in STATE_TABLES:
-        connection.execute(f"CREATE TABLE snapshot.{table} AS SELECT * FROM main.{table}")
+    for table, columns in _SMALL_TABLES.items():
+        connection.execute(f"CREATE TABLE snapshot.{table} AS SELECT {columns} FROM main.{table}")
+    connection.execute(
+        "CREATE TABLE snapshot.clients AS SELECT federation_id, client_index, data FROM main.clients "
+        "WHERE generation = ? AND federation_id IN (SELECT value FROM json_each(?))",
+        (clients.read_generation(connection), json.dumps(_read_federation_ids(connection))),
+    )
     verify_snapshot(connection, STATE_TABLES)
+
+
+def _read_federation_ids(connection: sqlite3.Connection) -> list[int]:
+    federation_ids = []
+    for name, data in connection.execute("SELECT name, data FROM main.federations"):
+        lifecycle = decode_row("federations", data, FederationRow).lifecycle or Lifecycle()
+        federation_ids.append(compute_federation_id(name, lifecycle.import_position))
+    return federation_ids
 
 
 def export_uploads(connection: sqlite3.Connection, blocks: Iterable[bytes]) -> None:
@@ -54,12 +79,25 @@ def find_common_mark(own: ClusterState, cluster: ClusterState) -> TimeMark:
     return next((each for each in reversed(cluster.time_marks) if each in own_marks), TimeMark(0.0, 0, 0))
 
 
-def import_state(writer: sqlite3.Connection, cluster: ClusterState, mark: TimeMark) -> None:
-    """Replace the state by the snapshot's, which has `cluster`, and widen the history gap back to `mark`."""
+def stage_clients(writer: sqlite3.Connection, generation: int, start: int) -> int:
+    """Copy the snapshot's next clients from row `start` on into `generation`. Return their number."""
+    return writer.execute(
+        "INSERT INTO main.clients (generation, federation_id, client_index, data) "
+        "SELECT ?, federation_id, client_index, data FROM snapshot.clients WHERE rowid > ? AND rowid <= ?",
+        (generation, start, start + clients.ROWS_PER_TRANSACTION),
+    ).rowcount
+
+
+def import_state(writer: sqlite3.Connection, cluster: ClusterState, mark: TimeMark, generation: int) -> None:
+    """Replace the state by the snapshot's, and widen the history gap back to `mark`.
+
+    The snapshot has `cluster`, and its clients are staged in `generation`.
+    """
     write_format_version(writer, "main", cluster.level)
-    for table in STATE_TABLES:
+    for table, columns in _SMALL_TABLES.items():
         writer.execute(f"DELETE FROM main.{table}")
-        writer.execute(f"INSERT INTO main.{table} SELECT * FROM snapshot.{table}")
+        writer.execute(f"INSERT INTO main.{table} ({columns}) SELECT {columns} FROM snapshot.{table}")
+    clients.write_generation(writer, generation)
     rows = writer.execute("SELECT data FROM main.federations").fetchall()
     lifecycles = filter(None, (decode_row("federations", data, FederationRow).lifecycle for (data,) in rows))
     position, upload_id = get_gap_start(lifecycles, mark.position, mark.upload_id)

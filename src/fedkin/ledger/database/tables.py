@@ -18,21 +18,30 @@ from fedkin.protocol.messages import FederationSettings
 
 FORMAT_VERSION = FORMATS_BY_LEVEL[MAX_LEVEL].ledger_file
 """The newest. A file has that of its checkpoint's level. See `fedkin.ledger.database.migrations`."""
+PAGE_BYTES = 4096
 MANIFEST_SCHEMA = f"""
 CREATE TABLE history_manifest (data BLOB NOT NULL);
 INSERT INTO history_manifest VALUES (x'{encode_row([]).hex()}');
 CREATE TABLE history_pieces (name TEXT PRIMARY KEY, data BLOB NOT NULL) WITHOUT ROWID;
 """
+# SQLite keeps less than a page of a row in its B-tree, where it leaves copies when it moves rows. After this
+# column, `data` is in overflow pages, which never move, and which `secure_delete` fills with zeros.
+_PADDING = f"padding BLOB DEFAULT (zeroblob({PAGE_BYTES}))"
+STATE_SCHEMA = f"""
+CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), {_PADDING}, data BLOB NOT NULL);
+CREATE TABLE definitions (name TEXT PRIMARY KEY, {_PADDING}, data BLOB NOT NULL);
+CREATE TABLE clients (
+    generation INTEGER, federation_id INTEGER, client_index INTEGER, {_PADDING}, data BLOB NOT NULL,
+    PRIMARY KEY (generation, federation_id, client_index)
+);
+CREATE TABLE client_generation (data BLOB NOT NULL);
+INSERT INTO client_generation VALUES (x'{encode_row(0).hex()}');
+"""
 AUDIT_SCHEMA = "CREATE TABLE audit_log (entry_id INTEGER PRIMARY KEY, data BLOB NOT NULL);"
-SCHEMA = f"""{MANIFEST_SCHEMA}{AUDIT_SCHEMA}
+SCHEMA = f"""{MANIFEST_SCHEMA}{AUDIT_SCHEMA}{STATE_SCHEMA}
 CREATE TABLE history_gap (data BLOB NOT NULL);
 INSERT INTO history_gap VALUES (x'{encode_row(None).hex()}');
-CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
-CREATE TABLE definitions (name TEXT PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE federations (name TEXT PRIMARY KEY, data BLOB NOT NULL);
-CREATE TABLE clients (
-    federation TEXT, client_index INTEGER, data BLOB NOT NULL, PRIMARY KEY (federation, client_index)
-);
 """
 STATE_TABLES = ("cluster", "definitions", "federations", "clients", "audit_log")
 # SQLite releases the GIL at each statement. Many rows in one statement avoid a handover for each row.

@@ -3,8 +3,20 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from fedkin.ledger.history.policy import Erasure, Policy
-from fedkin.ledger.history.rows import Batch, create_model_batch, create_upload_batch
+from fedkin.ledger.history.rows import (
+    MODELS,
+    UPLOADS,
+    Batch,
+    Rows,
+    Table,
+    concatenate_batches,
+    create_model_batch,
+    create_upload_batch,
+)
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, Federation, LedgerState
 
@@ -25,9 +37,6 @@ def create_history_update(state: LedgerState, changes: Changes) -> HistoryUpdate
     erased_clients: dict[str, list[Client]] = {name: [] for name in changes.federation_names}
     for (name, _), client in changes.erased_clients.items():
         erased_clients.setdefault(name, []).append(client)
-    uploads = [each for each in changes.list_uploads(state) if each.federation in ids]
-    expiry_keys = [-changes.expiry_ages_s.get(each.upload_id, 0) or cluster.position for each in uploads]
-    models = [each for each in changes.list_models(state) if each.federation in ids]
     return HistoryUpdate(
         cluster.position,
         cluster.last_upload_id,
@@ -37,8 +46,8 @@ def create_history_update(state: LedgerState, changes: Changes) -> HistoryUpdate
             for name, clients in erased_clients.items()
             if name in ids
         },
-        create_upload_batch(uploads, [ids[each.federation] for each in uploads], expiry_keys),
-        create_model_batch(models, [ids[each.federation] for each in models]),
+        _create_upload_batch(state, changes, ids),
+        _create_model_batch(state, changes, ids),
     )
 
 
@@ -49,6 +58,46 @@ def describe_state(state: LedgerState) -> HistoryUpdate:
         for each in state.federations.values()
     }
     return create_history_update(state, Changes())._replace(policies=policies)
+
+
+def _create_upload_batch(state: LedgerState, changes: Changes, ids: dict[str, int]) -> Batch:
+    position = state.cluster.position
+    rows, is_kept = _convert_rows(state, changes.get_upload_rows(), UPLOADS)
+    rows["expiry_key"] = position
+    uploads = [each for each in changes.uploads.values() if each.federation in ids]
+    expiry_keys = [-changes.expiry_ages_s.get(each.upload_id, 0) or position for each in uploads]
+    imported = create_upload_batch(uploads, [ids[each.federation] for each in uploads], expiry_keys)
+    return _merge_batches(UPLOADS, Batch(rows).select_rows(is_kept), imported)
+
+
+def _create_model_batch(state: LedgerState, changes: Changes, ids: dict[str, int]) -> Batch:
+    source = changes.get_model_rows()
+    rows, is_kept = _convert_rows(state, source.rows, MODELS)
+    batch = Batch(rows, source.neighbor_upload_ids, source.weights).select_rows(is_kept)
+    models = [each for each in changes.models if each.federation in ids]
+    return _merge_batches(
+        MODELS, batch, create_model_batch(models, [ids[each.federation] for each in models])
+    )
+
+
+def _convert_rows(state: LedgerState, source: Rows, table: Table) -> tuple[Rows, NDArray[np.bool_]]:
+    """Return the rows of rounds in the layout of `table`, and for each whether its federation exists."""
+    rows = np.zeros(len(source), table.dtype)
+    for name in set(table.dtype.names or ()).intersection(source.dtype.names or ()):
+        rows[name] = source[name]
+    federations = map(state.federations_by_id.get, source["federation_id"].tolist())
+    rows["client_id"] = [
+        federation.clients_by_index[index].client_id if federation else ""
+        for federation, index in zip(federations, source["client_index"].tolist(), strict=True)
+    ]
+    return rows, rows["client_id"] != b""
+
+
+def _merge_batches(table: Table, ordered: Batch, other: Batch) -> Batch:
+    if not len(other.rows):
+        return ordered
+    batch = concatenate_batches(table, [ordered, other])
+    return batch.select_rows(np.argsort(batch.rows[table.key], kind="stable"))
 
 
 def _create_policy(federation: Federation, erased_clients: Iterable[Client]) -> Policy:

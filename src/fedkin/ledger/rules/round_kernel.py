@@ -237,8 +237,8 @@ def _add_upload(context: Any, entry: Any, table: Any, client: Any, row: Any, upl
     table["upload_count"] += 1
     upload["upload_id"], upload["sequence"] = context["last_upload_id"], row["sequence"]
     upload["federation_id"], upload["client_index"] = row["federation_id"], row["client_index"]
-    upload["round_id"] = client["changed_round_id"] = context["position"] + entry["round_offset"]
-    upload["ordinal"] = client["last_ordinal"] = table["upload_count"]
+    upload["round_id"] = _mark_changed(context, entry, table, client)
+    upload["ordinal"] = table["upload_count"]
     upload["received_at_s"], upload["gap_start"] = context["received_at_s"], context["gap_start"]
     upload["holder_mask"], upload["parity_count"] = context["holder_mask"], context["parity_count"]
     upload["target_mask"], upload["data_fragment_count"] = (
@@ -255,6 +255,15 @@ def _add_upload(context: Any, entry: Any, table: Any, client: Any, row: Any, upl
     table["latest_count"] += client["upload"]["federation_id"] == 0
     client["upload"] = upload
     return True
+
+
+@compile_short_kernel
+def _mark_changed(context: Any, entry: Any, table: Any, client: Any) -> Any:
+    """Return the round id."""
+    round_id = context["position"] + entry["round_offset"]
+    table["change_sum"] += round_id - client["changed_round_id"]
+    client["changed_round_id"] = round_id
+    return round_id
 
 
 @compile_short_kernel
@@ -301,7 +310,8 @@ def _add_model(
     model["omitted_weight"], client["self_weight"] = context["omitted_weight"], weights[0]
     for index in range(32):
         model["digest"][index] = row["model_digest"][index]
-    client["has_erased_input"], client["changed_round_id"] = 0, context["position"] + entry["round_offset"]
+    client["has_erased_input"] = 0
+    _mark_changed(context, entry, table, client)
     for start in range(0, len(neighbors), GROUP_SIZE):
         address = table["group_addresses"][start // GROUP_SIZE]
         group = view_array(address, table["client_count"], NEIGHBOR_GROUP_DTYPE)[row["client_index"]]

@@ -42,6 +42,7 @@ def split_database(connection: sqlite3.Connection, path: Path, history_directory
     with closing(sqlite3.connect(new_path.absolute().as_uri(), isolation_level=None, uri=True)) as writer:
         writer.executescript(f"PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {MANIFEST_SCHEMA}")
         writer.execute(AUDIT_SCHEMA)
+        writer.execute(f"PRAGMA user_version = {version}")
         writer.execute("ATTACH ? AS legacy", (get_read_only_uri(path),))
         for table in _STATE_TABLES:
             query = "SELECT sql FROM legacy.sqlite_master WHERE name = ?"

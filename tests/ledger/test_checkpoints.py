@@ -1,0 +1,120 @@
+"""Erasures, deletions and snapshots take bounded transactions, and leave no bytes in `ledger.sqlite`."""
+
+import random
+import sqlite3
+
+import pytest
+
+from fedkin.attention.profiles import PROFILE_SIZE
+from fedkin.ledger.database import clients, snapshots
+from fedkin.ledger.records import CredentialChange, CredentialRecord, DeletionRecord, ErasureRecord
+from tests.ledger.records import PROFILE, LedgerDriver
+from tests.ledger.test_replica import open_replica
+
+CLIENT_IDS = [f"client-{index:04}" for index in range(600)]
+MAX_WAL_BYTES = 2**20
+"""The rows of all clients take over 5 MiB."""
+
+
+@pytest.fixture(autouse=True)
+def use_small_transactions(monkeypatch):
+    monkeypatch.setattr(clients, "ROWS_PER_TRANSACTION", 32)
+
+
+async def create_fleet(path):
+    """Return a replica, its driver, and by client id some bytes of all of its profiles and digests."""
+    replica, generator = open_replica(path), random.Random(0)
+    driver, patterns = LedgerDriver(3, replica.machine), {each: [] for each in CLIENT_IDS}
+    driver.apply(CredentialRecord("f", [CredentialChange(each, 0, "hash") for each in CLIENT_IDS]))
+    for sequence in (1, 2, 3):
+        # The rows grow in a random order, so that SQLite moves them between pages.
+        for index, client_id in enumerate(generator.sample(CLIENT_IDS, len(CLIENT_IDS))):
+            suffix = generator.randbytes(generator.randrange(24, 3000))
+            upload = driver.create_upload(client_id, sequence, profile=PROFILE[:PROFILE_SIZE] + suffix)
+            assert driver.apply(upload).upload
+            patterns[client_id] += suffix[:12], suffix[-12:], bytes.fromhex(upload.digest)[:12]
+            if index % 50 == 0:
+                await replica.write_checkpoint()
+    await replica.write_checkpoint()
+    return replica, driver, patterns
+
+
+def read_files(path):
+    """A connection must not be open in another process, since closing a file drops its locks."""
+    return b"".join(each.read_bytes() for each in path.parent.glob(f"{path.name}*") if each.is_file())
+
+
+def track_wal_sizes(replica, path):
+    """Return a list that gets the size of the write-ahead log of each later transaction."""
+    database, sizes = replica.database, []
+    write_transaction = database._write_transaction
+
+    def truncate_and_write():
+        sizes.append(path.with_name(f"{path.name}-wal").stat().st_size)
+        database._writer.execute("PRAGMA main.wal_checkpoint(TRUNCATE)")
+        return write_transaction()
+
+    database._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    database._write_transaction = truncate_and_write
+    return sizes
+
+
+async def test_erasure_rewrites_only_its_client_and_leaves_none_of_its_bytes(tmp_path):
+    replica, driver, patterns = await create_fleet(path := tmp_path / "ledger")
+    sizes, change_count = track_wal_sizes(replica, path), replica.database._writer.total_changes
+    erased_ids = CLIENT_IDS[::20]
+    for client_id in erased_ids:
+        driver.apply(ErasureRecord("f", client_id, 1, []))
+    await replica.write_checkpoint()
+    assert replica.database.purge_deleted_bytes()
+    assert replica.database._writer.total_changes - change_count < 2 * len(erased_ids)
+    assert max(sizes) < MAX_WAL_BYTES
+    content = read_files(path)
+    assert not [each for client_id in erased_ids for each in patterns[client_id] if each in content]
+    assert patterns[CLIENT_IDS[1]][-1] in content
+
+
+async def test_deletion_takes_small_transactions_and_continues_after_a_restart(tmp_path):
+    replica, driver, patterns = await create_fleet(path := tmp_path / "ledger")
+    sizes = track_wal_sizes(replica, path)
+    driver.apply(DeletionRecord("f"))
+    await replica.write_checkpoint()
+    replica.database.close()
+    restarted = open_replica(path)
+    assert restarted.state == replica.state
+    assert b"client-0" in read_files(path)
+    later_sizes = track_wal_sizes(restarted, path)
+    assert restarted.database.purge_deleted_bytes()
+    assert max(sizes + later_sizes) < MAX_WAL_BYTES
+    content = read_files(path)
+    assert b"client-0" not in content
+    assert not [each for client_id in CLIENT_IDS[::10] for each in patterns[client_id] if each in content]
+
+
+async def test_snapshot_takes_small_transactions_and_a_failed_one_changes_nothing(tmp_path, monkeypatch):
+    sender, driver, _ = await create_fleet(tmp_path / "sender")
+    receiver = open_replica(path := tmp_path / "receiver")
+    for position, record in enumerate(driver.log[:200], 1):
+        receiver.machine.apply(position, record)
+    await receiver.write_checkpoint()
+    sender.database.export_snapshot(snapshot_path := tmp_path / "snapshot")
+    stage_clients = snapshots.stage_clients
+
+    def fail_midway(writer, generation, start):
+        if start > 300:
+            raise sqlite3.OperationalError("interrupted")
+        return stage_clients(writer, generation, start)
+
+    with monkeypatch.context() as patch, pytest.raises(sqlite3.OperationalError, match="interrupted"):
+        patch.setattr(snapshots, "stage_clients", fail_midway)
+        await receiver.install_snapshot(snapshot_path)
+    receiver.database.close()
+    restarted = open_replica(path)
+    assert restarted.state == receiver.state
+    sizes = track_wal_sizes(restarted, path)
+    await restarted.install_snapshot(snapshot_path)
+    assert restarted.database.purge_deleted_bytes()
+    assert max(sizes) < MAX_WAL_BYTES
+    assert restarted.state == open_replica(path).state == sender.state
+    ((row_count,),) = restarted.database._writer.execute("SELECT count(*) FROM clients")
+    assert row_count == len(sender.state.federations["f"].clients)
