@@ -13,7 +13,7 @@ import pytest
 from fedkin.cluster.etcd.election import EarlyElection, choose_successor
 from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.network.peers import PeerStatus
-from fedkin.ledger.etcd.connection import EtcdError
+from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.selector import MemberSelector
 from fedkin.ledger.etcd.timeouts import EtcdTimeouts
 from fedkin.testing import LocalCluster
@@ -191,3 +191,47 @@ async def test_successor_is_asked_only_if_it_still_answers_and_its_log_is_stalle
     election.request_election = AsyncMock()
     await election.replace_silent_leader(0)
     assert election.request_election.await_count == election_count
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+async def test_leader_that_refuses_connections_gets_no_time_only_after_a_disconnect(is_disconnected):
+    replies = [[create_status(1)] * 2, [create_status(2)], EtcdError("leader", "", "refused", was_sent=False)]
+    connections = [Mock(call=AsyncMock(side_effect=each), timeouts=EtcdTimeouts(7200)) for each in replies]
+    election = EarlyElection(SimpleNamespace(node_count=3, node_index=1, certificate_files=None), connections)
+    election.request_election = AsyncMock()
+    task = asyncio.create_task(election.replace_silent_leader(3600, is_disconnected=is_disconnected))
+    await asyncio.wait([task], timeout=60 if is_disconnected else 0.2)
+    task.cancel()
+    assert election.request_election.await_count == is_disconnected
+
+
+async def test_member_that_closes_its_connection_starts_the_check_of_the_leader():
+    writers, calls = asyncio.Queue(), asyncio.Queue()
+
+    def replace_leader(min_silence_s, *, is_disconnected=False):
+        calls.put_nowait(is_disconnected)
+        return asyncio.sleep(0)
+
+    async with await asyncio.start_server(
+        lambda _, writer: writers.put_nowait(writer), "127.0.0.1"
+    ) as server:
+        remote = EtcdConnection(*server.sockets[0].getsockname())
+        local = AsyncMock(timeouts=EtcdTimeouts(3600))
+        selector = MemberSelector([local, remote], 0, lambda: None, replace_leader)
+        await selector.get_connection(60)
+        for is_closed_by_member in (False, True):
+            request = asyncio.create_task(remote.call("Maintenance/Status", 60))
+            writer = await writers.get()
+            await wait_for_connection(remote)
+            assert calls.empty()
+            (writer if is_closed_by_member else remote).close()
+            with pytest.raises(EtcdError):
+                await request
+            writer.close()
+        assert await asyncio.wait_for(calls.get(), 60) is True
+        await selector.close()
+
+
+async def wait_for_connection(connection):
+    while not (connection._protocol and connection._protocol.is_usable):
+        await asyncio.sleep(0.001)

@@ -94,8 +94,12 @@ class EarlyElection:
             return (await peers.call(node_index, ProbeMembers(), bool, timeout_s=self._timeout_s))[0]
         return False
 
-    async def replace_silent_leader(self, min_silence_s: float) -> None:
-        """The caller cancels this when any member commits, since the leader then works for the others."""
+    async def replace_silent_leader(self, min_silence_s: float, *, is_disconnected: bool = False) -> None:
+        """The caller cancels this when any member commits, since the leader then works for the others.
+
+        With `is_disconnected`, a member has just closed its connection, and a leader that refuses a new one
+        gets no further time. Otherwise a firewall between two nodes could depose each of them in turn.
+        """
         statuses: dict[int, Any] = {}
         has_quorum, started_at = asyncio.Event(), time.monotonic()
         # A node that accepts connections but opens none answers, and can win an election, but not lead.
@@ -114,7 +118,10 @@ class EarlyElection:
                     await has_quorum.wait()
                     # The leader gets twice the time of the majority, so a stall of this node blames nobody.
                     elapsed_s = time.monotonic() - started_at
-                    await asyncio.sleep(max(elapsed_s, min_silence_s - elapsed_s))
+                    delay_s = max(elapsed_s, min_silence_s - elapsed_s)
+                    await (
+                        asyncio.wait([calls], timeout=delay_s) if is_disconnected else asyncio.sleep(delay_s)
+                    )
                 finally:
                     calls.cancel()
                     calls.add_done_callback(lambda _: calls.cancelled() or calls.exception())

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import ssl
 import time
+from collections.abc import Callable
 from typing import Any
 
 from google.protobuf.message import DecodeError
@@ -67,6 +68,8 @@ class EtcdConnection:
         self.target = f"{host}:{port}"
         self.cluster_id = 0
         """Once it is set, a member of another etcd cluster at this address commits nothing for the node."""
+        self.on_disconnect: Callable[[], None] = lambda: None
+        """Called when the member closes the connection, as its kernel does when the process ends."""
         self.timeouts = timeouts or EtcdTimeouts()
         self._host, self._port, self._ssl_context = host, port, ssl_context
         self._protocol: GrpcProtocol | None = None
@@ -136,7 +139,7 @@ class EtcdConnection:
 
     async def _connect_to_address(self, address: str) -> GrpcProtocol:
         _, protocol = await asyncio.get_running_loop().create_connection(
-            GrpcProtocol,
+            lambda: GrpcProtocol(lambda: self.on_disconnect()),
             address,
             self._port,
             ssl=self._ssl_context,

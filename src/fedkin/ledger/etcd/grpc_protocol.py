@@ -8,7 +8,7 @@ method's headers once and decodes those of a response only after an error.
 import asyncio
 import struct
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import cast
 from urllib.parse import unquote
 
@@ -93,7 +93,9 @@ class Stream:
 
 
 class GrpcProtocol(asyncio.Protocol):
-    def __init__(self) -> None:
+    def __init__(self, on_disconnect: Callable[[], None] = lambda: None) -> None:
+        """`on_disconnect` is called if the connection ends without a call of `close`."""
+        self._on_disconnect = on_disconnect
         self.streams: dict[int, Stream] = {}
         self.next_stream_id = 1
         self._is_closed = False
@@ -133,8 +135,10 @@ class GrpcProtocol(asyncio.Protocol):
         self.send_frame(_WINDOW_UPDATE, 0, 0, _CONNECTION_WINDOW_BYTES.to_bytes(4))
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._is_closed = True
+        was_closed, self._is_closed = self._is_closed, True
         self.close(f"the connection was lost: {error!r}")
+        if not was_closed:
+            self._on_disconnect()
 
     def data_received(self, data: bytes) -> None:
         data, start = self._unparsed + data, 0

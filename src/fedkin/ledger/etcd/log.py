@@ -1,13 +1,13 @@
 """The replicated log: the revision history of one etcd key. Nothing else in etcd is ever written."""
 
 import zlib
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Any
 
 import structlog
 
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError, EtcdWatch
-from fedkin.ledger.etcd.selector import MemberSelector
+from fedkin.ledger.etcd.selector import LeaderReplacement, MemberSelector
 from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
 
 _LOG_KEY = b"log/1"
@@ -33,7 +33,7 @@ class EtcdLog:
         self,
         connections: Sequence[EtcdConnection],
         local_index: int,
-        replace_leader: Callable[[float], Awaitable[None]],
+        replace_leader: LeaderReplacement,
         is_partitioned: Callable[[int], bool] = lambda node_index: False,
     ) -> None:
         self._timeouts = connections[local_index].timeouts

@@ -10,7 +10,7 @@ import itertools
 import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import structlog
 
@@ -24,12 +24,17 @@ _LATENCY_SMOOTHING_COUNT = 8
 _logger = structlog.get_logger()
 
 
+class LeaderReplacement(Protocol):
+    def __call__(self, min_silence_s: float, /, *, is_disconnected: bool = False) -> Awaitable[None]: ...
+
+
 class MemberSelector:
     """Selects the local member while it works, otherwise another.
 
     After a failure, or `commit_s` without a commit, none is selected until a probe succeeds.
     Requests then are not sent to a frozen member or into a cluster without a quorum, where their outcome
-    would be unknown. `replace_leader` is called with a least silence in seconds while no probe succeeds.
+    would be unknown. `replace_leader` is called with a least silence in seconds while no probe succeeds,
+    and at once when a member closes its connection.
     """
 
     def __init__(
@@ -37,7 +42,7 @@ class MemberSelector:
         connections: Sequence[EtcdConnection],
         local_index: int,
         on_change: Callable[[], None],
-        replace_leader: Callable[[float], Awaitable[None]],
+        replace_leader: LeaderReplacement,
         is_partitioned: Callable[[int], bool] = lambda node_index: False,
     ) -> None:
         self._connections = connections
@@ -50,9 +55,12 @@ class MemberSelector:
         self._is_selected = asyncio.Event()
         self._needs_check = asyncio.Event()
         self._has_activity = False
+        self._is_disconnected = False
         self._latency_s = 0.0
         self._request_times: dict[asyncio.Timeout, float] = {}
         self._exclusion_end_times: dict[EtcdConnection, float] = {}
+        for connection in connections:
+            connection.on_disconnect = self._handle_disconnect
         self._task = start_supervised_task(self._select_members())
 
     async def get_connection(self, timeout_s: float | None) -> EtcdConnection:
@@ -108,6 +116,10 @@ class MemberSelector:
         self._task.cancel()
         await asyncio.wait([self._task])
 
+    def _handle_disconnect(self) -> None:
+        self._is_disconnected = True
+        self._needs_check.set()
+
     def _get_late_time_s(self) -> float:
         return max(self._timeouts.late_s, 2 * self._latency_s)
 
@@ -147,6 +159,7 @@ class MemberSelector:
         working_members: list[EtcdConnection] = []
         choice: asyncio.Future[tuple[EtcdConnection, float]] = asyncio.Future()
         election: asyncio.Task[None] | None = None
+        targets: set[EtcdConnection] = set()
         started_at, step_s, deadline = time.monotonic(), late_s / 2, math.inf
 
         async def probe_member(connection: EtcdConnection) -> None:
@@ -162,12 +175,15 @@ class MemberSelector:
                     choice.set_result((connection, probed_at))
 
         tasks = {asyncio.create_task(probe_member(current))}
+        if self._is_disconnected:
+            self._is_disconnected = False
+            tasks.add(election := asyncio.ensure_future(self._replace_leader(late_s, is_disconnected=True)))
         try:
             while not (await asyncio.wait([choice], timeout=step_s))[0]:
                 # Probes keep a slow disk busy, so they become rarer.
                 step_s = max(step_s, (time.monotonic() - started_at) / 8)
                 tasks = {task for task in tasks if not task.done()}
-                targets = {current, next(self._rotation)} if election else set(self._connections)
+                targets = {current, next(self._rotation)} if targets else set(self._connections)
                 targets.update(working_members[:1])
                 tasks.update(asyncio.create_task(probe_member(target)) for target in targets)
                 if not election or (election.done() and not working_members):
