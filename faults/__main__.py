@@ -126,6 +126,12 @@ def main() -> None:
     default=0,
     help="Clients of a second federation, which never pause.",
 )
+@click.option(
+    "--replaced-clients",
+    "replaced_client_count",
+    default=0,
+    help="Clients of a second federation with rollbacks, partitions and first models.",
+)
 @_add_traffic_options
 def run_local(
     output_directory: Path,
@@ -140,6 +146,7 @@ def run_local(
     tls: bool,
     settings: TrafficSettings,
     noisy_client_count: int,
+    replaced_client_count: int,
 ) -> None:
     """Run seeded faults on one local cluster."""
     if zone_round_trips_ms and not isolate:
@@ -167,6 +174,7 @@ def run_local(
         zones=["abc"[index % 3] for index in range(node_count)] if has_zones else None,
         zone_round_trips_s=[each / 1000 for each in zone_round_trips_ms or ()],
         noisy_client_count=noisy_client_count,
+        replaced_client_count=replaced_client_count,
     )
     _exit_with_report(report)
 

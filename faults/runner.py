@@ -17,6 +17,7 @@ from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, 
 from faults.injector import Injector, IsolatedInjector
 from faults.next_release import read_release_offset
 from faults.noisy_federation import run_noisy_federation
+from faults.replacements import run_replaced_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
 from faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
@@ -173,6 +174,7 @@ def run_faults(
     zones: Sequence[str] | None = None,
     zone_round_trips_s: Sequence[float] = (),
     noisy_client_count: int = 0,
+    replaced_client_count: int = 0,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
@@ -242,6 +244,8 @@ def run_faults(
                     conditions.enter_context(injector.delay_links(nodes, others, round_trip_s))
         if noisy_client_count:
             conditions.enter_context(run_noisy_federation(cluster, noisy_client_count))
+        if replaced_client_count:
+            conditions.enter_context(run_replaced_federation(cluster, replaced_client_count, settings.seed))
         asyncio.run(run_traffic(injector))
     return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
 

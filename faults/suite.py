@@ -35,10 +35,12 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         load = (f"--syncs={sync_count}", f"--syncs-per-s={1.3 * sync_count / DURATION_S:.0f}")
         faults |= create_fault_run(f"nodes-{node_count}", node_count, *load, *["--zones"] * (node_count == 9))
     large_load = (f"--parameter-count={LARGE_PARAMETER_COUNT}", "--client-count=12", "--syncs-per-s=1")
+    node_faults = [f"--only={name}" for name in ("kill", "pause", "wipe", "partition", "cut_power")]
     return {
         "faults": faults,
         "models": create_fault_run("large", 3, *large_load)
         | create_fault_run("fedamp", 7, "--weighting-rule=fedamp", "--syncs-per-s=50")
+        | create_fault_run("rollback", 5, "--replaced-clients=24", "--syncs-per-s=20", *node_faults)
         | create_fault_run("slice", 9, "--only=slice", "--syncs-per-s=30"),
         "upgrades": create_fault_run("upgrade", 5, "--only=upgrade", "--syncs-per-s=50"),
         "transfers": create_scenario_run("move")

@@ -15,7 +15,7 @@ OPERATIONS_BY_ROLE = {
         *("list_federations", "list_usage", "get_federation", "list_clients", "get_pending_changes"),
         *("get_cluster_status", "find_stale_reads", "verify_uploads", "get_phase", "get_restore_report"),
         *("get_overview", "get_activity", "get_fleet", "find_clients", "get_fleet_signals"),
-        *("get_client_history", "summarize_neighbors", "get_lineage", "get_client_status"),
+        *("get_client_history", "summarize_neighbors", "get_lineage", "get_client_status", "get_rollback"),
     },
     "operator": {"set_credentials", "revoke_client", "get_take_over_plan"},
 }

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 
 from fedkin.ledger import levels, records
 from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.packing import pack_upload
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
+from fedkin.ledger.replacement_types import CopiedModel, ModelOrigin, PartitionChange, RollbackPoint
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state import ClientRow, Lifecycle, Model, Upload
 from fedkin.ledger.tokens import Token
@@ -106,6 +108,20 @@ def generate_records(driver):
     yield records.ModelRecord("f", "a", 1, 1, PROFILE, create_blend([2]))
     yield records.SettingsRecord("f", 1, settings)
     yield records.CredentialRecord("f", [records.CredentialChange("e", 0, "hash", 3)], 10, 5, 1000)
+    history, client = get_lifecycle("f").history_key, driver.machine.state.federations["f"].clients["b"]
+    yield records.PartitionRecord("f", history, [PartitionChange("e", 0, "a", 4)], 6)
+    yield records.FenceRecord("f", history, 0, "id", RollbackPoint(1, 1, 1, 1, True), b"\xc0", 0.0)
+    own_upload, origin = (
+        pack_upload(client.upload, 0, 1) if client.upload else b"",
+        ModelOrigin("rollback", 1, 1, True),
+    )
+    copy = CopiedModel(
+        1, client.version, origin, "ab" * 32, [(2, 1, 1), (1, 0, 1)], [0.5, 0.5], own_upload, PROFILE
+    )
+    yield records.CopiedModelsRecord("f", history, [copy, CopiedModel(0, 2, origin, "", [], [])], 7, 1)
+    yield records.ModelReadRecord("f", history, "b", 2)
+    copy = CopiedModel(2, 0, ModelOrigin("like", 1, 2, False), "ab" * 32, [(2, 1, 1)], [1.0])
+    yield records.CopiedModelsRecord("f", history, [copy], 8)
     yield records.ChangeLogRecord("f", log)
     yield records.BackupRecord("f", 1.0)
     yield report_progress(5.0)

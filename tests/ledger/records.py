@@ -99,7 +99,7 @@ class LedgerDriver:
         }
         return UploadRecord(**fields | overrides)
 
-    def create_round(self, uploads, max_ordinal=0):
+    def create_round(self, uploads, max_ordinal=0, base_version=0):
         """Return the `RoundRecord` of `UploadRecord`s, with the first placement. A blend needs a basis."""
         rows, neighbors, weights = [], [], b""
         for each in uploads:
@@ -120,7 +120,15 @@ class LedgerDriver:
             )
             digests = bytes.fromhex(each.digest), each.attempt_id, model_digest
             rows.append(
-                (*identity, generation, max_ordinal, *digests, client.index if client else 10**6, count)
+                (
+                    *identity,
+                    generation,
+                    max_ordinal,
+                    base_version,
+                    *digests,
+                    client.index if client else 10**6,
+                    count,
+                )
             )
         return RoundRecord(
             [(0, uploads[0].holder_incarnations, uploads[0].parity_count)],

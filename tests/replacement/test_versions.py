@@ -4,13 +4,6 @@ import numpy as np
 import pytest
 
 from fedkin import ExpiredError, NotFoundError
-from fedkin.testing import LocalCluster
-
-
-@pytest.fixture(scope="module")
-def cluster():
-    with LocalCluster(1) as cluster:
-        yield cluster
 
 
 @pytest.mark.parametrize("encoding", ["float32", "int8"])

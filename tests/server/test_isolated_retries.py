@@ -79,7 +79,7 @@ async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an
     monkeypatch.setattr("fedkin.server.operations.models.get_client", lambda context, caller: (None, client))
     ledger = SimpleNamespace(wait_until_current=AsyncMock())
     context = SimpleNamespace(ledger=ledger, peers=Mock(), has_peer_quorum=True, can_read_stale=True)
-    models = ModelReader(context, None, None, None)
+    models = ModelReader(context, None, None, None, None)
     models.read_current_model = AsyncMock(side_effect=UnavailableError("the inputs were not loaded"))
     models._recompute_model = AsyncMock(return_value=(None, b""))
     with pytest.raises(UnavailableError, match="not loaded"):

@@ -108,7 +108,7 @@ def update_isolation(
     if history["isolation_count"]:
         is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
         has_peer = history["isolation_count"] == 1 and (is_related or not is_persistent)
-        sample = _sample_unrelated_clients(table, constants)
+        sample = _sample_unrelated_clients(table, query.client_index, constants)
         can_replace = _can_replace_direction(query.sketch, constants.min_common_change_ratio, profile)
         if can_replace and _has_learned_common_part(rows, query, sample, constants, profile):
             _replace_direction(query.sketch, profile)
@@ -125,7 +125,7 @@ def update_isolation(
     min_kinship = constants.min_kinship + margin + constants.chance_gain * chance
     if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, shortlist, min_kinship):
         return
-    sample = _sample_unrelated_clients(table, constants)
+    sample = _sample_unrelated_clients(table, query.client_index, constants)
     if not _has_consensus(rows, sample, constants.min_consensus, constants, profile):
         # Until its training has undone the blends, a client still resembles its former neighbors.
         history["isolation_count"] = int(2 * history["horizon"]) + 4
@@ -144,15 +144,21 @@ def _store_retention(query: Query, energy: float, profile: Profile) -> None:
 
 
 @compile_kernel
-def _sample_unrelated_clients(table: TableArrays, constants: AdaptiveConstants) -> ClientIndexes:
+def _sample_unrelated_clients(
+    table: TableArrays, own_index: int, constants: AdaptiveConstants
+) -> ClientIndexes:
     """Return a sample of the clients that have no clearly related neighbors.
 
     The candidates of a query are no such sample, since the search selects them for their agreement.
     """
-    row_count = table.totals[0]["row_count"]
-    stride = max(table.totals[0]["eligible_count"] // _MAX_SAMPLE_SIZE, 1)
+    totals, members = table.totals[0], table.members
+    if len(members):
+        members = members[table.member_ranges[own_index, 0] : table.member_ranges[own_index, 1]]
+        members = members[: np.searchsorted(members, max(totals["row_count"], own_index + 1))]
+    stride = max(min(totals["eligible_count"], len(members) or totals["row_count"]) // _MAX_SAMPLE_SIZE, 1)
     clients, count = np.empty(_MAX_SAMPLE_SIZE, np.int64), 0
-    for client_index in range(0, row_count, stride):
+    for position in range(0, len(members) or totals["row_count"], stride):
+        client_index = members[position] if len(members) else position
         row = table.rows[client_index]
         is_related = (
             row["history"]["comparison_count"] >= constants.min_kinship_count

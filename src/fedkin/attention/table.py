@@ -47,6 +47,10 @@ class TableArrays(NamedTuple):
     recent_uploads: Indexes
     """A ring buffer of (ordinal, client), indexed by ordinal."""
     totals: NDArray[np.void]
+    members: Indexes
+    """All row indexes, sorted by partition. This and `member_ranges` are empty without partitions."""
+    member_ranges: Indexes
+    """For each row, the start and the stop of its partition in `members`."""
 
 
 class _Write(NamedTuple):
@@ -73,7 +77,10 @@ class ProfileTable:
             np.zeros((0, CODE_SIZE, CODE_BLOCK_SIZE), np.float32),
             np.zeros((RECENT_UPLOAD_COUNT, 2), np.int64),
             np.zeros(1, _TOTALS_DTYPE),
+            *_group_members({}, 0),
         )
+        self._partitions: dict[int, str] = {}
+        self._has_outdated_members = False
         self.suffixes: dict[int, bytes] = {}
         """State of the `fedaghn` rule, which follows the row in a profile's bytes."""
         self.uploads = np.zeros(0, _UPLOAD_DTYPE)
@@ -126,6 +133,13 @@ class ProfileTable:
             elif client_index < len(self.uploads):
                 _update_eligibility(self.header_address, int(client_index), is_included)
 
+    def set_partition(self, client_index: int, partition: str) -> None:
+        """A client's candidates are the clients of its partition. The default partition is the empty name."""
+        with WRITE_LOCK:
+            self._has_outdated_members |= self._partitions.pop(client_index, "") != partition
+            if partition:
+                self._partitions[client_index] = partition
+
     def erase_client(self, client_index: int) -> None:
         """Other clients' profiles may still link to the row, so it gets an empty profile."""
         self.store_profile(client_index, EMPTY_PROFILE, 0, NO_UPLOAD, False)
@@ -138,7 +152,12 @@ class ProfileTable:
                 self._reserve_row(max_client_index)
                 self._is_held = True
                 self._update_writable_count()
+                partitions = self._partitions.copy() if self._has_outdated_members else None
+                self._has_outdated_members = False
             try:
+                if partitions is not None:
+                    members, ranges = _group_members(partitions, len(self.uploads))
+                    self.arrays = self.arrays._replace(members=members, member_ranges=ranges)
                 yield self.arrays
             finally:
                 self._release_arrays()
@@ -175,14 +194,31 @@ class ProfileTable:
             return
         capacity = (client_index // _GROWTH_ROW_COUNT + 1) * _GROWTH_ROW_COUNT
         rows, ordinals, is_eligible, codes, *_ = self.arrays
+        self._has_outdated_members |= bool(self._partitions)
         try:
             _grow_array(codes, capacity // CODE_BLOCK_SIZE)
             for array in (ordinals, is_eligible, rows, self.uploads):
                 _grow_array(array, capacity)
         finally:  # After a `MemoryError`, some of the arrays have moved.
             self._row_bytes = rows.view(np.uint8).data
-            self._header[1:] = [array.ctypes.data for array in (*self.arrays, self.uploads)]
+            self._header[1:] = [array.ctypes.data for array in (*self.arrays[:-2], self.uploads)]
         self._update_writable_count()
+
+
+def _group_members(partitions: dict[int, str], row_count: int) -> tuple[Indexes, Indexes]:
+    """Return the fields `members` and `member_ranges` of `TableArrays`."""
+    numbers = {name: number for number, name in enumerate(set(partitions.values()), 1)}
+    keys = np.zeros(max(row_count, max(partitions) + 1) if partitions else 0, np.int64)
+    keys[list(partitions)] = list(map(numbers.__getitem__, partitions.values()))
+    counts = np.bincount(keys := keys[:row_count])
+    stops = counts.cumsum()
+    return np.argsort(keys, kind="stable"), np.column_stack([stops - counts, stops])[keys]
+
+
+@numba.njit(inline="always")
+def can_be_candidate(table: TableArrays, client_index: int, other: int) -> Any:
+    ranges = table.member_ranges
+    return table.is_eligible[other] and (not len(ranges) or ranges[client_index, 0] == ranges[other, 0])
 
 
 def _grow_array(array: NDArray[Any], length: int) -> None:

@@ -9,7 +9,7 @@ import click
 import msgspec
 
 from fedkin.attention.signals import compute_signals
-from fedkin.cli.client_list import read_client_ids
+from fedkin.cli.client_list import describe_client_ids, pass_client_ids
 from fedkin.cli.options.admin import (
     choose_client_route,
     client_route_options,
@@ -19,7 +19,7 @@ from fedkin.cli.options.admin import (
     print_json,
     print_table,
 )
-from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.enrollment import (
     enroll_into_directory,
@@ -78,22 +78,22 @@ def _pass_credentials_factory(callback: Callable[..., None]) -> Callable[..., No
 
 @command.command("enroll")
 @click.argument("federation")
-@click.argument("client_ids", nargs=-1)
+@pass_client_ids
+@click.option("--partition", metavar="NAME", help="Blend these clients only with those of this partition.")
 @click.option(
-    "--list", "list_file", type=EXISTING_FILE, help="CSV, Excel or Parquet table, or one id per line."
+    "--like",
+    metavar="ID",
+    help="Start from the current model of this client, and by default in its partition.",
 )
-@click.option("--column", metavar="HEADER", help="Header of the list's column of ids.")
-@click.option("--no-header", is_flag=True, help="Take every line of the list as an id.")
 @pass_admin_client
 @_pass_credentials_factory
 def enroll_clients(
     admin: AdminClient,
     federation: str,
     generate_credentials: CredentialsFactory,
-    client_ids: tuple[str, ...],
-    list_file: Path | None,
-    column: str | None,
-    no_header: bool,
+    client_ids: list[str],
+    partition: str | None,
+    like: str | None,
     output_directory: Path,
 ) -> None:
     """Enroll clients and write one credentials file for each.
@@ -101,15 +101,13 @@ def enroll_clients(
     Clients that are already enrolled keep their tokens, so the command can be repeated after an
     interruption or with a longer list.
     """
-    for client_id in client_ids:
-        if Path(client_id).is_file():
-            raise click.UsageError(f"client_id {client_id!r} names a file: pass it as --list {client_id}")
-    listed_ids = read_client_ids(list_file, column, has_header=not no_header) if list_file else []
-    all_ids = list(dict.fromkeys([*client_ids, *listed_ids]))
-    if not all_ids:
+    if not client_ids:
         raise click.UsageError("give CLIENT_IDS or --list")
-    report = enroll_into_directory(admin, federation, all_ids, output_directory, generate_credentials)
-    click.echo(f"Enrolled {_describe_ids(report.enrolled)}; credentials are in {output_directory}")
+    new_partition = partition if like is None else admin.check_first_model_source(federation, like, partition)
+    report = enroll_into_directory(
+        admin, federation, client_ids, output_directory, generate_credentials, new_partition or ""
+    )
+    click.echo(f"Enrolled {describe_client_ids(report.enrolled)}; credentials are in {output_directory}")
     skipped_ids = {
         "Already enrolled": report.unchanged,
         "Already enrolled, with no valid file here ('fedkin client rotate' issues one)": report.without_file,
@@ -117,7 +115,36 @@ def enroll_clients(
     }
     for text, ids in skipped_ids.items():
         if ids:
-            click.echo(f"{text}: {_describe_ids(ids)}")
+            click.echo(f"{text}: {describe_client_ids(ids)}")
+    earlier_ids = [*report.unchanged, *report.without_file]
+    if partition is not None and earlier_ids:
+        _move_clients(admin, federation, earlier_ids, partition)
+    if like is not None:
+        unused_ids = {each.client_id for each in admin.list_clients(federation) if not each.sequence}
+        first_ids = [*report.enrolled, *(each for each in earlier_ids if each in unused_ids)]
+        for client_id in first_ids:
+            admin.set_first_model(federation, client_id, like=like)
+        click.echo(f"The model of {like} is the first model of {describe_client_ids(first_ids)}")
+
+
+@command.command("set")
+@click.argument("federation")
+@pass_client_ids
+@click.option(
+    "--partition", metavar="NAME", required=True, help="The new partition, or '' for the default one."
+)
+@pass_admin_client
+def set_partition(admin: AdminClient, federation: str, client_ids: list[str], partition: str) -> None:
+    """Move clients into a partition. Each new model has only inputs from its client's partition."""
+    if not client_ids:
+        raise click.UsageError("give CLIENT_IDS or --list")
+    _move_clients(admin, federation, client_ids, partition)
+
+
+def _move_clients(admin: AdminClient, federation: str, client_ids: list[str], partition: str) -> None:
+    admin.set_partition(federation, client_ids, partition)
+    name = f"partition {partition}" if partition else "the default partition"
+    click.echo(f"In {name}: {describe_client_ids(client_ids)}")
 
 
 @command.command("rotate")
@@ -188,7 +215,7 @@ def erase_client(admin: AdminClient, federation: str, client_id: str, confirm: s
         admin.get_client_status(federation, client_id)
         confirm = click.prompt("The erasure is irreversible. Type the client's id to confirm")
     rebuilt_ids = admin.erase_client(federation, client_id, confirm=confirm)
-    click.echo(f"Erased {client_id}, and rebuilt the models of {_describe_ids(rebuilt_ids)}")
+    click.echo(f"Erased {client_id}, and rebuilt the models of {describe_client_ids(rebuilt_ids)}")
     click.echo("Each node logs purge_finished once its files no longer hold the bytes. Backups still do.")
 
 
@@ -212,8 +239,9 @@ def list_clients(admin: AdminClient, federation: str, not_followed: bool, as_jso
     if as_json:
         print_json(clients)
         return
+    has_partitions = any(client.partition for client in clients)
     print_table(
-        ["CLIENT", "CREDENTIAL", "SEQUENCE", "VERSION", "LAST UPLOAD"],
+        ["CLIENT", "CREDENTIAL", "SEQUENCE", "VERSION", "LAST UPLOAD", *["PARTITION"] * has_partitions],
         (
             [
                 client.client_id,
@@ -221,6 +249,7 @@ def list_clients(admin: AdminClient, federation: str, not_followed: bool, as_jso
                 client.sequence,
                 client.version,
                 format_time(client.last_upload_time_s),
+                *[client.partition] * has_partitions,
             ]
             for client in clients
         ),
@@ -246,6 +275,12 @@ def show_client(
         return
     click.echo(f"{client_id}: highest sequence {status.highest_sequence}, current version {status.version}")
     click.echo(f"Version {model.version} has the digest {model.digest} and {len(model.lineage)} inputs")
+    if replacement := model.replacement:
+        click.echo(
+            f"Version {replacement.version} is {'a' if replacement.is_exact else 'an incomplete'} copy of "
+            f"version {replacement.source_version} of {replacement.source_client_id} "
+            f"({replacement.kind}, {format_time(replacement.time_ms / 1000)})"
+        )
     if model.lineage:
         signals = compute_signals(model.lineage)
         click.echo(
@@ -259,9 +294,3 @@ def show_client(
                 for entry in model.lineage
             ),
         )
-
-
-def _describe_ids(client_ids: list[str]) -> str:
-    examples = client_ids if len(client_ids) <= 3 else [*client_ids[:2], "...", client_ids[-1]]
-    count = f"{len(client_ids):,} client{'' if len(client_ids) == 1 else 's'}"
-    return f"{count} ({', '.join(examples)})" if client_ids else count

@@ -1,11 +1,15 @@
-"""Reads the client ids to enroll from a spreadsheet, a CSV file or a plain list."""
+"""Reads client ids from the command line, a spreadsheet, a CSV file or a plain list."""
 
+import functools
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
+import click
 import polars as pl
 
+from fedkin.cli.options.parameter_types import EXISTING_FILE
 from fedkin.forecast.sales.csv_text import decode_blocks
 from fedkin.forecast.sales.headers import Cells, Header, TableLayout, normalize_header
 from fedkin.forecast.sales.options import SalesOptions
@@ -148,3 +152,37 @@ def _validate_ids(rows: pl.DataFrame) -> list[str]:
     if not ids_by_key:
         raise ConfigurationError("there are no client ids")
     return list(ids_by_key.values())
+
+
+def pass_client_ids(callback: Callable[..., None]) -> Callable[..., None]:
+    """Add the argument CLIENT_IDS and the options of a list, and pass the distinct ids of both."""
+
+    @click.argument("client_ids", nargs=-1)
+    @click.option(
+        "--list", "list_file", type=EXISTING_FILE, help="CSV, Excel or Parquet table, or one id per line."
+    )
+    @click.option("--column", metavar="HEADER", help="Header of the list's column of ids.")
+    @click.option("--no-header", is_flag=True, help="Take every line of the list as an id.")
+    @functools.wraps(callback)
+    def call_with_ids(
+        client_ids: tuple[str, ...],
+        list_file: Path | None,
+        column: str | None,
+        no_header: bool,
+        **arguments: Any,
+    ) -> None:
+        for client_id in client_ids:
+            if Path(client_id).is_file():
+                raise click.UsageError(f"client_id {client_id!r} names a file: pass it as --list {client_id}")
+        listed_ids = read_client_ids(list_file, column, has_header=not no_header) if list_file else []
+        if list_file and not (listed_ids or client_ids):
+            raise click.UsageError(f"--list {list_file} has no client_id")
+        callback(client_ids=list(dict.fromkeys([*client_ids, *listed_ids])), **arguments)
+
+    return call_with_ids
+
+
+def describe_client_ids(client_ids: list[str]) -> str:
+    examples = client_ids if len(client_ids) <= 3 else [*client_ids[:2], "...", client_ids[-1]]
+    count = f"{len(client_ids):,} client{'' if len(client_ids) == 1 else 's'}"
+    return f"{count} ({', '.join(examples)})" if client_ids else count

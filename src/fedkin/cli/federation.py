@@ -15,6 +15,7 @@ from fedkin.cli.options.admin import json_option, pass_admin_client, print_json,
 from fedkin.cli.options.parameter_types import EXISTING_FILE
 from fedkin.cli.options.settings import pass_settings
 from fedkin.cli.options.tables import pass_catalog_options
+from fedkin.cli.rollback import rollback_federation
 from fedkin.cli.usage import show_usage
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.errors import ConfigurationError, InvalidUploadError
@@ -39,10 +40,11 @@ _MAX_LISTED_NAME_COUNT = 40
 
 @click.group()
 def command() -> None:
-    """Create, configure, back up, restore, move and delete federations."""
+    """Create, configure, back up, restore, move, roll back and delete federations."""
 
 
 command.add_command(show_usage)
+command.add_command(rollback_federation)
 for transfer_command in transfer.COMMANDS:
     command.add_command(transfer_command)
 

@@ -1,12 +1,14 @@
 """A client's state as objects: the form that backups, imports and readers use."""
 
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from fedkin.ledger.records import Blend
+from fedkin.ledger.replacement_types import FENCED_VERSION
 from fedkin.protocol.admin import CredentialState
-from fedkin.protocol.messages import ClientStatus, Receipt
+from fedkin.protocol.messages import ClientStatus, Receipt, Replacement
 
 _TOKEN_PREFIX_LENGTH = 12
 _MAX_RETIRED_TOKEN_COUNT = 8
@@ -87,6 +89,10 @@ class ClientQueries:
         erased_time_ms: int
         retired_token_prefixes: tuple[str, ...]
         erasure_base_version: int
+        min_base_version: int
+        replacements: tuple[Replacement, ...]
+        partition: str
+        partition_time_ms: int
 
     @property
     def version(self) -> int:
@@ -94,15 +100,32 @@ class ClientQueries:
 
     @property
     def highest_sequence(self) -> int:
-        if self.upload:
-            return self.upload.sequence
-        return self.used_sequences[-1] - 1 if self.used_sequences else 0  # The upload is erased or lost.
+        if used_sequences := self.used_sequences:
+            return used_sequences[-1] - 1
+        return self.upload.sequence if self.upload else 0
 
     @property
     def needs_model(self) -> bool:
-        return self.upload is not None and (
-            self.model is None or self.model.own_upload_id != self.upload.upload_id or self.has_erased_input
+        upload, model = self.upload, self.model
+        if upload and (not model or model.own_upload_id != upload.upload_id):
+            return True
+        return model is not None and self.has_erased_input
+
+    @property
+    def is_fenced(self) -> bool:
+        """Whether a rollback has started, and has not given the client its version yet."""
+        return self.min_base_version == FENCED_VERSION
+
+    def is_initial_version(self, version: int) -> bool:
+        return version in (0, self.base_version) or any(
+            each.is_initial and each.version == version for each in self.replacements
         )
+
+    def find_replacement(self, version: int, inputs: Sequence[Upload]) -> Replacement | None:
+        """Return the last one up to `version`, unless the version has a later upload of the client."""
+        sequence = inputs[0].sequence if inputs and inputs[0].client_id == self.client_id else 0
+        replacement = next((each for each in reversed(self.replacements) if each.version <= version), None)
+        return replacement if replacement and sequence <= replacement.sequence else None
 
     @property
     def first_unerased_version(self) -> int:
@@ -116,7 +139,12 @@ class ClientQueries:
 
     def get_credential(self) -> CredentialState:
         return CredentialState(
-            self.credential_time_ms, self.credential_generation, self.token_hash, self.erased_time_ms
+            self.credential_time_ms,
+            self.credential_generation,
+            self.token_hash,
+            self.erased_time_ms,
+            self.partition,
+            self.partition_time_ms,
         )
 
     def get_status(self) -> ClientStatus:
@@ -140,12 +168,12 @@ class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     used_sequences: tuple[int, ...] = ()
     """See `fedkin.ledger.sequences`."""
     upload: Upload | None = None
-    """The upload with the highest sequence."""
+    """The upload with the highest sequence, or from a rollback until the next one, that of its model."""
     model: Model | None = None
     profile: bytes = b""
     changed_round_id: int = 0
     base_version: int = 0
-    """The version that names the initial parameters. An erasure or a restore raises it."""
+    """The version that names the initial parameters. An erasure, a restore or a rollback raises it."""
     erased_sequence: int = 0
     """The uploads up to this sequence are erased."""
     has_erased_input: bool = False
@@ -160,3 +188,12 @@ class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     """The `base_version` from before an import raised it for a lost upload, which erases no lineage."""
     max_late_sequence: int | None = None
     """Unused."""
+    min_base_version: int = 0
+    """The version of the last rollback. An upload that was trained from an earlier one is rejected."""
+    has_unread_rollback: bool = False
+    replaced_upload_id: int = 0
+    """While `upload` is not the one with the highest sequence, the id of that one, which stays retained."""
+    replacements: tuple[Replacement, ...] = ()
+    partition: str = ""
+    partition_time_ms: int = 0
+    """`Lifecycle.credential_time_ms` at the last change of `partition`."""

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.table import UPLOAD_SIZE, WRITE_LOCK, ProfileTable
+from fedkin.ledger.replacement_types import FENCED_VERSION
 from fedkin.ledger.row_types import (
     CLIENT_DTYPE,
     GROUP_SIZE,
@@ -35,6 +36,7 @@ _NEIGHBOR_COUNT_OFFSET = get_offset("model", "neighbor_count")
 _ORDINAL_WORD = get_offset("upload", "ordinal") // 8
 _HAS_UPLOAD_WORD = get_offset("upload", "federation_id") // 8
 _HAS_TOKEN_WORD = get_offset("has_token") // 8
+_MIN_BASE_VERSION_WORD = get_offset("min_base_version") // 8
 _GROUP_BYTES = NEIGHBOR_GROUP_DTYPE.itemsize
 _MAX_COPIED_CAPACITY = 2**14
 _LARGE_CAPACITY = 2**20
@@ -151,7 +153,11 @@ class ClientTable:
 
     def can_be_neighbor(self, index: int) -> bool:
         start = index * ROW_WORDS
-        return bool(self.words[start + _HAS_TOKEN_WORD] and self.words[start + _HAS_UPLOAD_WORD])
+        is_fenced = self.words[start + _MIN_BASE_VERSION_WORD] == FENCED_VERSION
+        return (
+            bool(self.words[start + _HAS_TOKEN_WORD] and self.words[start + _HAS_UPLOAD_WORD])
+            and not is_fenced
+        )
 
     def list_neighbor_ids(self, start: int, stop: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the neighbors' upload ids in the models of a range of clients, and each one's client."""

@@ -24,8 +24,10 @@ from fedkin.ledger.packing import (
     unpack_model,
     unpack_upload,
 )
+from fedkin.protocol.messages import Replacement
 
 _FIRST_SEQUENCE_BOUNDARY = (1,)
+_WRITABLE_FIELDS = [name for name in ClientRow.__struct_fields__[2:] if name != "max_late_sequence"]
 
 
 def _create_column(*path: str) -> Any:
@@ -58,11 +60,17 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     erased_time_ms: int = 0
     retired_token_prefixes: tuple[str, ...] = ()
     erasure_base_version: int = 0
+    has_unread_rollback: bool = False
+    replacements: tuple[Replacement, ...] = ()
+    stored_partition: str = ""
+    partition_time_ms: int = 0
 
     credential_generation = _create_column("credential_generation")
     base_version = _create_column("base_version")
+    replaced_upload_id = _create_column("replaced_upload_id")
     max_late_sequence = None
     _changed_round_id = _create_column("changed_round_id")
+    _min_base_version = _create_column("min_base_version")
     _has_token = _create_column("has_token")
     _erased_sequence = _create_column("erased_sequence")
     _last_sequence = _create_column("last_sequence")
@@ -86,6 +94,27 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     def changed_round_id(self, round_id: int) -> None:
         self.table.change_sum += round_id - self._changed_round_id
         self._changed_round_id = round_id
+
+    @property
+    def min_base_version(self) -> int:
+        version: int = self._min_base_version
+        return version
+
+    @min_base_version.setter
+    def min_base_version(self, version: int) -> None:
+        """Assign `profile` after the end of a fence."""
+        self._min_base_version = version
+        if self.is_fenced:
+            self.table.profiles.set_inclusion(self.index, False)
+
+    @property
+    def partition(self) -> str:
+        return self.stored_partition
+
+    @partition.setter
+    def partition(self, partition: str) -> None:
+        self.stored_partition = partition
+        self.table.profiles.set_partition(self.index, partition)
 
     @property
     def token_hash(self) -> str | None:
@@ -188,7 +217,7 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
 
     def set_row(self, row: ClientRow) -> None:
         """`row` must have passed `check_client`."""
-        for name in ClientRow.__struct_fields__[2:-1]:
+        for name in _WRITABLE_FIELDS:
             setattr(self, name, getattr(row, name))
 
     def __copy__(self) -> ClientRow:

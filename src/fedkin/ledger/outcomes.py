@@ -31,6 +31,7 @@ class Verdict(Enum):
     NOT_ACTIVE = "the federation is not active: it is being moved or restored"
     INVALID = "the record has a value that no node could apply"
     STORAGE_LIMIT = "the federation's uploads have reached its max_storage_bytes"
+    MODEL_REPLACED = "a rollback has replaced the model that the upload was trained from"
 
 
 class AppliedRound(NamedTuple):

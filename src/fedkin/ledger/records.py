@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL
+from fedkin.ledger.replacement_types import CopiedModel, PartitionChange, RollbackPoint
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress, RandomId
 from fedkin.protocol.audit_log import AuditEntry
@@ -213,6 +214,47 @@ class ErasedInputsRecord(_Record, frozen=True):
     federation: str
     upload_ids: list[int]
     history: HistoryKey | None = None
+
+
+class FenceRecord(_Record, frozen=True):
+    """Starts a rollback of models. See `fedkin.ledger.rules.replacement`."""
+
+    federation: str
+    history: HistoryKey
+    expected_generation: Counter
+    request_id: str
+    point: RollbackPoint
+    client_mask: bytes
+    """One bit for each client index, the highest bit of a byte first."""
+    expected_expired_at_s: float
+    """Of the retention under which the sender has found all inputs."""
+
+
+class CopiedModelsRecord(_Record, frozen=True):
+    federation: str
+    history: HistoryKey
+    models: list[CopiedModel]
+    time_ms: Counter
+    rollback_generation: Counter = 0
+    """Of the rollback that has fenced the clients. With 0, they must have no upload."""
+
+
+class ModelReadRecord(_Record, frozen=True):
+    """The client is about to get this version, which is its first read since a rollback."""
+
+    federation: str
+    history: HistoryKey
+    client_id: str
+    version: Counter
+
+
+class PartitionRecord(_Record, frozen=True):
+    """Changes that are applied together or not at all."""
+
+    federation: str
+    history: HistoryKey
+    changes: list[PartitionChange]
+    time_ms: Counter
 
 
 class PhaseRecord(_Record, frozen=True):
@@ -451,6 +493,10 @@ Record: TypeAlias = (
     | CredentialRecord
     | IncarnationRecord
     | ProgressRecord
+    | FenceRecord
+    | CopiedModelsRecord
+    | ModelReadRecord
+    | PartitionRecord
     | LevelRecord
     | ErasureRecord
     | ErasedInputsRecord

@@ -44,6 +44,8 @@ CLIENT_DTYPE = np.dtype(
         ("last_sequence", "<i8"),  # The highest used one, or 0.
         ("has_open_restore_mark", "<i8"),  # Whether it has a `RestoreMark` without `next_sequence`.
         ("base_version", "<i8"),
+        ("min_base_version", "<i8"),
+        ("replaced_upload_id", "<i8"),
         ("has_erased_input", "<i8"),
         ("changed_round_id", "<i8"),
         ("has_profile", "<i8"),
@@ -96,6 +98,7 @@ ROUND_ROW_DTYPE = np.dtype(
         ("sequence", "<i8"),
         ("settings_generation", "<i8"),  # At the choice of the neighbors. See `BlendBasis`.
         ("max_ordinal", "<i8"),  # The highest that `max_storage_bytes` allows the upload, or 0 for any.
+        ("base_version", "<i8"),  # The version that the upload was trained from.
         ("digest", "V32"),
         ("attempt_id", "V16"),
         ("model_digest", "V32"),

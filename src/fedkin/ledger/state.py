@@ -19,6 +19,7 @@ from fedkin.ledger.levels import MAX_LEVEL
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index
 from fedkin.ledger.records import HistoryKey, get_start_position
+from fedkin.ledger.replacement_types import RollbackJob
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import FederationSettings, Location, Phase
@@ -171,6 +172,13 @@ class Lifecycle(msgspec.Struct, array_like=True):
     backfill: Backfill | None = None
     last_backup: tuple[int, int, int] | None = None
     """The claim index, upload id and position of the last confirmed manifest. It outlasts its chain."""
+    rollback: RollbackJob | None = None
+    """The last one."""
+    copied_model_count: int = 0
+
+    @property
+    def pending_rollback(self) -> RollbackJob | None:
+        return self.rollback if self.rollback and self.rollback.pending_count else None
 
     @property
     def pending_backfill(self) -> Backfill | None:
@@ -364,7 +372,7 @@ class LedgerState:
         lifecycle, retention = federation.lifecycle, federation.retention
         scan = self.cluster.expiry_scans.get(federation.name)
         # An import adds the clients, which pin uploads, after those uploads.
-        can_start_scan = not scan and lifecycle.phase != "importing"
+        can_start_scan = not (scan or lifecycle.pending_rollback) and lifecycle.phase != "importing"
         entry = DirectoryEntry(
             first_attempt_position=lifecycle.changed_position if lifecycle.phase == "active" else -1,
             round_offset=lifecycle.round_offset,

@@ -19,11 +19,13 @@ from fedkin.ledger.records import (
     ChangeLogRecord,
     ColdStartRecord,
     CopiedDiskRecord,
+    CopiedModelsRecord,
     CredentialRecord,
     DeletionRecord,
     ErasedInputsRecord,
     ErasureRecord,
     FederationRecord,
+    FenceRecord,
     ImportPageRecord,
     ImportRowsRecord,
     ImportUploadsRecord,
@@ -31,7 +33,9 @@ from fedkin.ledger.records import (
     InitialChunkRecord,
     LevelRecord,
     ManifestRecord,
+    ModelReadRecord,
     ModelRecord,
+    PartitionRecord,
     PhaseRecord,
     ProgressRecord,
     Record,
@@ -54,6 +58,7 @@ from fedkin.ledger.rules import (
     levels,
     lifecycle,
     nodes,
+    replacement,
     rounds,
     tokens,
     uploads,
@@ -138,6 +143,14 @@ class StateMachine:
                 return erasure.apply_erasure(state, changes, record)
             case ErasedInputsRecord():
                 return Outcome(erasure.apply_erased_inputs(state, changes, record))
+            case FenceRecord():
+                return Outcome(replacement.apply_fence(state, changes, record))
+            case CopiedModelsRecord():
+                return Outcome(replacement.apply_copied_models(state, changes, record))
+            case ModelReadRecord():
+                return Outcome(replacement.apply_model_read(state, changes, record))
+            case PartitionRecord():
+                return Outcome(replacement.apply_partitions(state, changes, record))
             case PhaseRecord():
                 return lifecycle.apply_phase(state, changes, record, format_version)
             case CopiedDiskRecord():

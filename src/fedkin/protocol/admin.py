@@ -20,21 +20,31 @@ class CredentialsUpdate(Struct, frozen=True, forbid_unknown_fields=True, omit_de
     replace: bool = False
     expected_generations: Annotated[dict[str, Counter], Meta(max_length=MAX_CREDENTIAL_COUNT)] = {}
     """For `replace`: each client's `credential_generation` as the sender read it, or 0 for a new client."""
+    partition: Annotated[str, Meta(max_length=64)] = ""
+    """Of the new clients."""
 
 
 class CredentialState(Struct, frozen=True, array_like=True):
-    """A client's credential, with the cluster's times of its last change and its last erasure."""
+    """A client's credential and its partition, with the times of their last changes and its last erasure."""
 
     time_ms: Counter
     generation: int
     """Orders the changes before release 0.3.0, whose time is 0."""
     token_hash: str | None
     erased_time_ms: Counter
+    partition: str = ""
+    partition_time_ms: Counter = 0
 
     def merge(self, other: "CredentialState") -> "CredentialState":
-        """Return the later credential, with the later erasure."""
+        """Return the later credential, with the later erasure and the later partition."""
         later = max(self, other, key=lambda state: (state.time_ms, state.generation))
-        return replace(later, erased_time_ms=max(self.erased_time_ms, other.erased_time_ms))
+        assigned = max(self, other, key=lambda state: state.partition_time_ms)
+        return replace(
+            later,
+            erased_time_ms=max(self.erased_time_ms, other.erased_time_ms),
+            partition=assigned.partition,
+            partition_time_ms=assigned.partition_time_ms,
+        )
 
     def add_logged_state(self, logged: "CredentialState", is_overriding: bool) -> "CredentialState":
         """Return the state after a restore. One that `is_overriding` follows `logged`, whatever its time."""
@@ -67,10 +77,17 @@ class ClientSummary(Struct, frozen=True):
     """The uploads up to this sequence are erased."""
     is_overriding: bool = False
     """Whether it was rotated, revoked or erased during the present suspension."""
+    partition: str = ""
+    partition_time_ms: int = 0
 
     def get_credential(self) -> CredentialState:
         return CredentialState(
-            self.credential_time_ms, self.credential_generation, self.token_hash, self.erased_time_ms
+            self.credential_time_ms,
+            self.credential_generation,
+            self.token_hash,
+            self.erased_time_ms,
+            self.partition,
+            self.partition_time_ms,
         )
 
 

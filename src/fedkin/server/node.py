@@ -30,7 +30,7 @@ from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.packing import pack_upload
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.ledger.records import IncarnationRecord, Record
+from fedkin.ledger.records import CopiedModelsRecord, IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state import NodeState
 from fedkin.protocol.admin import Shard
@@ -60,6 +60,8 @@ from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.operations.usage import UsageReport
+from fedkin.server.replacement.driver import RollbackDriver
+from fedkin.server.replacement.first_models import FirstModels
 from fedkin.server.stand_ins.stand_ins import StandIns
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
@@ -127,7 +129,10 @@ class Node:
         self.coordinator = Coordinator(context, self._links)
         history = HistoryFinder(context)
         lineages = LineageCheck(context, self.reader, history)
-        self.models = ModelReader(context, self.coordinator, history, lineages)
+        self.first_models = FirstModels(context, self.coordinator, history)
+        self.models = ModelReader(
+            context, self.coordinator, history, lineages, self.first_models.remove_erased_inputs
+        )
         self.storage = StorageUsage(context)
         self.service = SyncService(context, self.coordinator, self.models, self.reader, history, self.storage)
         self.admin = AdminService(self.context)
@@ -201,6 +206,7 @@ class Node:
                 tasks.create_task(self.usage.run())
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self.models.rebuild_model))
+                tasks.create_task(RollbackDriver(context, self.coordinator, self.reader).run())
                 tasks.create_task(self._history_exchange.run())
                 tasks.create_task(
                     collect_fragments(context, self._purge, lambda: self._old_segments.is_present)
@@ -226,6 +232,8 @@ class Node:
         self.archive.handle_applied(record)
         self._catch_up.handle_applied(record)
         self.stale_reads.handle_applied(record, outcome)
+        if isinstance(record, CopiedModelsRecord):
+            self.caches.needs_warming = True
         if outcome.applied_round:
             self._catch_up.handle_round(outcome.applied_round.upload_rows)
         elif outcome.upload:

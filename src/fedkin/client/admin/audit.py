@@ -53,6 +53,7 @@ def audit_model(
         digest, problems = _recompute_digest(admin, federation, schema, model)
     if digest != model.digest:
         problems.append(f"the inputs give digest {digest}, expected {model.digest}")
+    problems += _compare_source(admin, federation, model)
     return ModelAudit(federation, model, digest, problems)
 
 
@@ -94,6 +95,25 @@ def iterate_fragment_reports(admin: AdminClient) -> Iterator[FragmentReport]:
             yield from reports
 
 
+def _compare_source(admin: AdminClient, federation: str, model: ModelInfo) -> list[str]:
+    """A copied version has the lineage of its source, or some of its inputs. That one may have expired."""
+    if not (replacement := model.replacement) or replacement.version != model.version:
+        return []
+    try:
+        source = admin.get_lineage(federation, replacement.source_client_id, replacement.source_version)
+    except ExpiredError:
+        return []
+    name = f"version {source.version} of {source.client_id}"
+    if replacement.is_exact and (model.digest, model.lineage) != (source.digest, source.lineage):
+        return [f"the digest or the lineage differs from that of its source, {name}"]
+    inputs = {(entry.client_id, entry.sequence) for entry in source.lineage}
+    return [
+        f"upload {entry.sequence} of {entry.client_id} is no input of its source, {name}"
+        for entry in model.lineage
+        if (entry.client_id, entry.sequence) not in inputs
+    ]
+
+
 def _recompute_digest(
     admin: AdminClient, federation: str, schema: Schema, model: ModelInfo
 ) -> tuple[str, list[str]]:
@@ -101,7 +121,7 @@ def _recompute_digest(
     weights = [entry.weight for entry in model.lineage]
     if not abs(sum(weights) - 1) <= WEIGHT_SUM_TOLERANCE or min(weights) <= 0:
         problems.append(f"the weights {weights} are not all positive with sum 1")
-    if [entry.client_id for entry in model.lineage[:1]] != [model.client_id]:
+    if model.lineage[0].client_id != model.client_id and not model.replacement:
         return "", [*problems, f"the first input is not an upload of {model.client_id}"]
 
     def fetch_payloads() -> Iterator[Bytes]:

@@ -12,6 +12,7 @@ from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, add_query, create_json_re
 from fedkin.client.admin.legacy_logs import ChangeLog
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import MissingChanges
+from fedkin.client.admin.replacement import ReplacementApi
 from fedkin.client.admin.resumption import Resumption
 from fedkin.client.admin.tokens import TokenApi
 from fedkin.client.credentials import Credentials
@@ -29,9 +30,10 @@ from fedkin.protocol.messages import (
     FederationSettings,
 )
 from fedkin.protocol.names import generate_token, hash_token
+from fedkin.protocol.replacement import PartitionUpdate
 
 
-class AdminClient(TokenApi):
+class AdminClient(TokenApi, ReplacementApi):
     """Each change names the state that was read before its first attempt, so a late attempt changes nothing.
 
     A call that invalidates tokens returns once that is complete, or raises `ChangePendingError`. If the
@@ -114,10 +116,25 @@ class AdminClient(TokenApi):
             return
         self.wait_for_archive(name, invalidates_tokens=True)
 
-    def enroll_clients(self, federation: str, client_ids: Iterable[str]) -> list[Credentials]:
-        """Enroll new clients and return their credentials. Only the tokens' hashes leave this process."""
+    def enroll_clients(
+        self,
+        federation: str,
+        client_ids: Iterable[str],
+        *,
+        partition: str | None = None,
+        like: str | None = None,
+    ) -> list[Credentials]:
+        """Enroll new clients and return their credentials. Only the tokens' hashes leave this process.
+
+        With `like`, they get the current model of that client, and by default its partition.
+        """
+        if like is not None:
+            partition = self.check_first_model_source(federation, like, partition)
         credentials = [self.generate_credentials(federation, client_id) for client_id in client_ids]
-        self.register_credentials(federation, credentials)
+        self.register_credentials(federation, credentials, partition=partition or "")
+        if like is not None:
+            for item in credentials:
+                self.set_first_model(federation, item.client_id, like=like)
         return credentials
 
     def rotate_client(self, federation: str, client_id: str) -> Credentials:
@@ -137,10 +154,12 @@ class AdminClient(TokenApi):
         *,
         replace: bool = False,
         should_wait: bool = True,
+        partition: str = "",
     ) -> None:
         """Make tokens valid, in atomic batches. Without `replace`, an existing other token is a conflict.
 
-        Without `should_wait`, the change is complete only once `wait_for_changes` returns.
+        Without `should_wait`, the change is complete only once `wait_for_changes` returns. `partition` is
+        that of the new clients.
         """
         if len({item.client_id for item in credentials}) < len(credentials):
             raise InvalidRequestError("client_ids contains duplicates")
@@ -148,9 +167,23 @@ class AdminClient(TokenApi):
         if token_hashes:
             if not replace:  # After a rollback, an enrollment would outrank a saved revocation.
                 self.local_files.check_enrollment(federation, token_hashes)
-            self._set_token_hashes(federation, token_hashes, replace)
+            self._set_token_hashes(federation, token_hashes, replace, partition)
             if should_wait:
                 self.wait_for_changes(federation, invalidates_tokens=replace)
+
+    def set_partition(self, federation: str, client_ids: Iterable[str], partition: str) -> None:
+        """Move clients into `partition`, or with an empty name into the default one, in atomic batches."""
+        path = add_query(
+            f"{get_path(federation)}/partitions", history_id=self.get_phase(federation).history_id
+        )
+        times_ms = {client.client_id: client.partition_time_ms for client in self.list_clients(federation)}
+        client_ids = list(dict.fromkeys(client_ids))
+        if unknown_ids := set(client_ids) - times_ms.keys():
+            raise NotFoundError(f"client {min(unknown_ids)!r} is not enrolled in federation {federation!r}")
+        for start in range(0, len(client_ids), MAX_CREDENTIAL_COUNT):
+            expected = {each: times_ms[each] for each in client_ids[start : start + MAX_CREDENTIAL_COUNT]}
+            self._fetch_response(create_json_request("PUT", path, PartitionUpdate(partition, expected)))
+        self.wait_for_changes(federation, invalidates_tokens=False)
 
     def revoke_client(self, federation: str, client_id: str, *, should_wait: bool = True) -> None:
         """Without `should_wait`, the revocation is complete only once `wait_for_changes` returns."""
@@ -222,7 +255,9 @@ class AdminClient(TokenApi):
             accepted_branch_ids,
         ).resume_federation(confirm_changes)
 
-    def _set_token_hashes(self, federation: str, token_hashes: dict[str, str], replace: bool) -> None:
+    def _set_token_hashes(
+        self, federation: str, token_hashes: dict[str, str], replace: bool, partition: str
+    ) -> None:
         status, items = self.get_phase(federation), list(token_hashes.items())
         path = add_query(f"{get_path(federation)}/credentials", history_id=status.history_id, should_wait=0)
         generations = self._read_generations(federation, list(token_hashes)) if replace else {}
@@ -230,7 +265,7 @@ class AdminClient(TokenApi):
             group = dict(items[start : start + MAX_CREDENTIAL_COUNT])
             expected = {client_id: generations[client_id] for client_id in group if generations}
             self._fetch_response(
-                create_json_request("POST", path, CredentialsUpdate(group, replace, expected))
+                create_json_request("POST", path, CredentialsUpdate(group, replace, expected, partition))
             )
 
     def _prepare_client_path(self, federation: str, client_id: str, route: str, **parameters: str) -> str:

@@ -37,6 +37,7 @@ def enroll_into_directory(
     client_ids: Sequence[str],
     output_directory: Path,
     generate_credentials: Callable[[str], Credentials],
+    partition: str = "",
 ) -> EnrollmentReport:
     """Enroll the clients that the federation lacks. No existing token is changed or readmitted.
 
@@ -70,7 +71,7 @@ def enroll_into_directory(
             report.without_file.append(client_id)
     _save_in_bulk(unsaved, output_directory)
     if unregistered:
-        admin.register_credentials(federation, unregistered)
+        admin.register_credentials(federation, unregistered, partition=partition)
     elif report.unchanged:  # An interrupted run may have committed them without waiting.
         admin.wait_for_changes(federation, invalidates_tokens=False)
     return report

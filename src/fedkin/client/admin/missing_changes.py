@@ -91,11 +91,15 @@ class MissingChanges:
 def select_missing_states(
     states: Mapping[str, CredentialState], clients: list[ClientSummary]
 ) -> dict[str, CredentialState]:
-    """Return those of `states` that add a client, erase it or give it another token."""
+    """Return those of `states` that add a client, erase it, or give it another token or partition."""
     missing_states = dict(states)
     for client in (each for each in clients if each.client_id in states):
         latest = client.get_credential().add_logged_state(states[client.client_id], client.is_overriding)
-        if (latest.token_hash, latest.erased_time_ms) == (client.token_hash, client.erased_time_ms):
+        is_unchanged = (latest.token_hash, latest.erased_time_ms) == (
+            client.token_hash,
+            client.erased_time_ms,
+        )
+        if is_unchanged and latest.partition == client.partition:
             del missing_states[client.client_id]
     return missing_states
 

@@ -73,7 +73,7 @@ def read_clients(reader: sqlite3.Connection, federations: Mapping[int, Federatio
             federation.attach_client(client)
             table.write_bytes(client.index, 0, row)
             table.write_neighbors(client.index, upload_ids, weights)
-            client.profile = profile
+            client.profile, client.partition = profile, client.stored_partition
         table.recount_clients()
 
 

@@ -156,6 +156,25 @@ class History:
             ((each.round_id, each.client_id, each.version), msgspec.msgpack.encode(each)) for each in models
         ]
 
+    def iterate_model_rows(self, federation: str, first_position: int) -> Iterator[Rows]:
+        """Yield pages of the unexpired models from a position on, without their neighbors."""
+
+        def read_page(view: View) -> Rows:
+            batches, row_count = list[Batch](), 0
+            for batch in _iterate_range(view, federation, MODELS, first_position - 1, MAX_KEY):
+                rows, policy = batch.rows, view.policies[view.federation_ids[federation]]
+                # A page ends with all rows of a position.
+                if row_count >= ROWS_PER_PAGE and rows["round_id"][0] > batches[-1].rows["round_id"][-1]:
+                    break
+                if len(rows := rows[policy.are_current(MODELS, rows)]):
+                    batches.append(Batch(rows))
+                    row_count += len(rows)
+            return concatenate_batches(MODELS, batches).rows
+
+        while len(rows := self.store.read_view(read_page)):
+            yield rows
+            first_position = int(rows["round_id"][-1]) + 1
+
     def _find_client_rows(
         self, federation: str, table: Table, client_id: str, start_key: int, step: int, limit: int
     ) -> Batch:

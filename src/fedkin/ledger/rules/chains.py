@@ -8,14 +8,20 @@ import msgspec
 
 from fedkin.ledger.archive_state import Chain, ClusterArchive
 from fedkin.ledger.outcomes import Changes
-from fedkin.ledger.records import CredentialRecord, ErasureRecord, PhaseRecord, SettingsRecord
+from fedkin.ledger.records import (
+    CredentialRecord,
+    ErasureRecord,
+    PartitionRecord,
+    PhaseRecord,
+    SettingsRecord,
+)
 from fedkin.ledger.state import Client, Federation, LedgerState
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.archive import ArchivedCredential, ArchivedPhase, ControlRecord
 from fedkin.protocol.messages import Phase
 from fedkin.protocol.schema import compute_digest
 
-ControlChange = CredentialRecord | ErasureRecord | SettingsRecord | PhaseRecord
+ControlChange = CredentialRecord | ErasureRecord | PartitionRecord | SettingsRecord | PhaseRecord
 
 _ARCHIVED_PHASES: dict[Phase, ArchivedPhase] = {
     "active": "active",
@@ -28,7 +34,7 @@ _ARCHIVED_PHASES: dict[Phase, ArchivedPhase] = {
 def track_record(state: LedgerState, record: ControlChange) -> None:
     """Call it after `record` was applied."""
     client_ids = [record.client_id] if isinstance(record, ErasureRecord) else []
-    if isinstance(record, CredentialRecord):
+    if isinstance(record, CredentialRecord | PartitionRecord):
         client_ids = [change.client_id for change in record.changes]
     if federation := state.federations.get(record.federation):  # A redirect outlasts a deletion.
         track_change(state, federation, *client_ids)
@@ -119,4 +125,6 @@ def _describe_credential(client: Client) -> ArchivedCredential:
         client.erased_time_ms,
         client.erased_sequence,
         client.retired_token_prefixes,
+        client.partition,
+        client.partition_time_ms,
     )

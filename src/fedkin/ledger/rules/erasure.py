@@ -38,6 +38,7 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     client.erased_sequence, client.base_version = client.highest_sequence, client.version + 1
     client.used_sequences, client.erasure_base_version = (1, client.erased_sequence + 1), 0
     client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
+    client.replacements, client.replaced_upload_id = (), 0
     record_erasure(state, changes, federation, client)
 
     federation.lifecycle.erased_upload_ids += record.upload_ids
@@ -92,15 +93,19 @@ def count_late_sketch(
 
 
 def find_current_inputs(federation: Federation, upload_ids: list[int]) -> list[int]:
-    """Return those of `upload_ids` that are a neighbor in a current model."""
+    """Return those of `upload_ids` that are an input of a current model."""
     return sorted({upload_id for upload_id, _ in _find_uses(federation, upload_ids)})
 
 
 def _find_dependent_clients(federation: Federation, upload_ids: list[int]) -> list[Client]:
-    """Return the clients whose current model has one of `upload_ids` as a neighbor."""
+    """Return the clients whose current model has one of `upload_ids` as an input."""
     indexes = {index for _, index in _find_uses(federation, upload_ids)}
     return [federation.clients_by_index[index] for index in sorted(indexes)]
 
 
 def _find_uses(federation: Federation, upload_ids: list[int]) -> list[tuple[int, int]]:
-    return find_neighbors(federation.table.header_address, np.array(sorted(upload_ids), np.int64))
+    """The first input of a copied model can be another client's upload."""
+    sorted_ids, models = np.array(sorted(upload_ids), np.int64), federation.table.columns["model"]
+    indexes = np.flatnonzero(np.isin(models["own_upload_id"], sorted_ids) & (models["federation_id"] != 0))
+    first_uses = zip(models["own_upload_id"][indexes].tolist(), indexes.tolist(), strict=True)
+    return [*first_uses, *find_neighbors(federation.table.header_address, sorted_ids)]

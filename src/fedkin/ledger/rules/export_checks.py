@@ -80,7 +80,7 @@ def decode_rows(
     models, clients = decode_models(name, rows.models), list(map(CLIENT_DECODER.decode, rows.clients))
     for client in clients:
         check_client(name, client)
-        if not client.upload and (client.model or client.profile):
+        if not client.upload and (client.profile or (client.model and not client.replacements)):
             raise ValueError(f"client {client.client_id!r} has a model or a profile, but no upload")
         if client.upload:
             validate_profile(client.index, client.profile)

@@ -145,11 +145,13 @@ def _scan_clients(scan: ExpiryScan, table: ClientTable, client_count: int) -> No
 
 def list_referenced_ids(table: ClientTable, start: int, stop: int) -> NDArray[np.int64]:
     """Return the ids of the latest uploads and of the current models' inputs in a range of clients."""
-    uploads, models = table.columns["upload"][start:stop], table.columns["model"][start:stop]
+    clients = table.columns[start:stop]
+    uploads, models, replaced_ids = clients["upload"], clients["model"], clients["replaced_upload_id"]
     return np.concatenate(
         [
             uploads["upload_id"][uploads["federation_id"] != 0],
             models["own_upload_id"][models["federation_id"] != 0],
+            replaced_ids[(uploads["sequence"] < clients["last_sequence"]) & (replaced_ids != 0)],
             table.list_neighbor_ids(start, stop)[0],
         ]
     )

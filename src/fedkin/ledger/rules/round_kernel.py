@@ -25,7 +25,7 @@ from fedkin.ledger.row_types import (
 
 # The low bits of a row's result are the index of its `Verdict`.
 APPLIED, DUPLICATE, UNKNOWN_TARGET, CREDENTIAL_CHANGED, ATTEMPT_EXPIRED = 0, 1, 2, 4, 5
-NOT_DURABLE, INPUT_EXPIRED, NOT_ACTIVE, INVALID, STORAGE_LIMIT = 6, 7, 9, 10, 11
+NOT_DURABLE, INPUT_EXPIRED, NOT_ACTIVE, INVALID, STORAGE_LIMIT, MODEL_REPLACED = 6, 7, 9, 10, 11, 12
 VERDICT_MASK = 15
 HAS_MODEL = 16
 HAS_UNSTORED_PROFILE = 32
@@ -218,6 +218,8 @@ def _check_upload(context: Any, entry: Any, table: Any, client: Any, row: Any) -
         return DUPLICATE
     if row["credential_generation"] != client["credential_generation"]:
         return CREDENTIAL_CHANGED
+    if row["base_version"] < client["min_base_version"]:
+        return MODEL_REPLACED
     # An upload that was refused in an earlier phase must stay refused if its record is appended again.
     if not 0 <= entry["first_attempt_position"] <= start_position:
         return NOT_ACTIVE
@@ -250,7 +252,7 @@ def _add_upload(context: Any, entry: Any, table: Any, client: Any, row: Any, upl
     for index in range(16):
         upload["attempt_id"][index] = row["attempt_id"][index]
     client["last_sequence"] = max(client["last_sequence"], row["sequence"])
-    if client["upload"]["sequence"] > row["sequence"]:
+    if client["last_sequence"] > row["sequence"]:
         return False
     table["latest_count"] += client["upload"]["federation_id"] == 0
     client["upload"] = upload

@@ -41,7 +41,7 @@ def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Ou
         return Outcome(Verdict.UNKNOWN_TARGET)
     if (client.version, upload.upload_id) != (record.expected_version, record.expected_upload_id):
         return Outcome(Verdict.PREDECESSOR_CHANGED)
-    if not lifecycle.accepts_changes(federation):
+    if not lifecycle.accepts_changes(federation) or client.is_fenced:
         return Outcome(Verdict.NOT_ACTIVE)
     options = RoundOptions(False, 0, 0, has_upload=False, time_ms=record.time_ms)
     return _apply_row(state, changes, client, record, options, FORMAT_VERSION)
@@ -120,6 +120,7 @@ def _apply_row(
             generation,
             sequence,
             record.basis.settings_generation if record.basis else 0,
+            0,
             0,
             digest,
             attempt_id,

@@ -149,7 +149,14 @@ def _check_client_fields(federation: str, client: ClientRow) -> None:
         erasure_base_version=client.erasure_base_version,
         credential_time_ms=client.credential_time_ms,
         erased_time_ms=client.erased_time_ms,
+        min_base_version=client.min_base_version,
+        replaced_upload_id=client.replaced_upload_id,
+        partition_time_ms=client.partition_time_ms,
     )
+    if client.min_base_version > client.version:
+        raise ValueError(f"min_base_version is {client.min_base_version}, above the version")
+    if client.partition:
+        validate_name("partition", client.partition)
     boundaries = (0, *client.used_sequences, MAX_SEQUENCE + 2)
     if len(boundaries) % 2 or any(left >= right for left, right in itertools.pairwise(boundaries)):
         raise ValueError("used_sequences is no sorted list of ranges")

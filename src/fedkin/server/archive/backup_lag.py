@@ -32,6 +32,7 @@ def get_change_key(state: LedgerState, federation: Federation) -> tuple[int, ...
         federation.lifecycle.credential_time_ms,
         federation.lifecycle.generation,
         federation.settings_generation,
+        federation.lifecycle.copied_model_count,
     )
 
 

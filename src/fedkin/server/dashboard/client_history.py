@@ -157,7 +157,7 @@ class HistoryReader:
         inputs = await lookups.find_uploads(self._replica, upload_ids, self._federation)
         if len(inputs) < len(upload_ids):
             return None
-        return describe_model(model, inputs), self._get_time_s(
+        return describe_model(self._client, model, inputs), self._get_time_s(
             model, inputs[upload_ids.index(max(upload_ids))]
         )
 

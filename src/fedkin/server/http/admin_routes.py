@@ -367,4 +367,6 @@ def _summarize_client(federation: Federation, client: Client, is_overriding: boo
         not start_round_ids or bool(upload and upload.round_id > max(start_round_ids)),
         client.erased_sequence,
         is_overriding,
+        client.partition,
+        client.partition_time_ms,
     )

@@ -38,6 +38,7 @@ from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.rate_limits import UploadQuota
+from fedkin.server.http.replacement_routes import ReplacementRoutes
 from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
@@ -87,6 +88,7 @@ class Application:
             [
                 self._client_routes,
                 AdminRoutes(node),
+                ReplacementRoutes(node),
                 TransferRoutes(node),
                 ArchiveRoutes(node),
                 TokenRoutes(node),

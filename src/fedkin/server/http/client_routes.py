@@ -20,6 +20,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.resumption import OFFSET_HEADER, PartialUpload
 from fedkin.protocol.schema import Buffer, view_bytes
+from fedkin.protocol.transfer import MAX_COUNTER
 from fedkin.server.http import differences
 from fedkin.server.http.admission import Admission
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response
@@ -31,6 +32,7 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.operations.models import ModelReply
 from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.base_versions import check_base_version
 from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S, UPLOAD_TIMEOUT_S
 
 CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
@@ -62,6 +64,8 @@ class ClientRoutes:
         `Fedkin-Digest`, a node that has the upload answers without reading the body. A new upload is a
         conflict if its header `Fedkin-Min-Version` is above the client's version. With `Fedkin-Base`, both
         bodies may be differences from that model. `Upload-Offset` continues an interrupted body.
+        `Fedkin-Base-Version` is the version that the parameters were trained from. If a rollback has replaced
+        it, the error is `model_replaced`.
         """
         sequence = request.get_integer("sequence", minimum=1)
         min_version = request.get_integer("fedkin-min-version")
@@ -87,6 +91,9 @@ class ClientRoutes:
             base = await self._load_base(request)
             model = await service.read_synced_model(caller, receipt, deadline)
             return _add_server_timing(await self._create_model_response(caller, model, base), start_time)
+        has_base = "fedkin-base-version" in request.headers
+        base_version = request.get_integer("fedkin-base-version", maximum=MAX_COUNTER) if has_base else None
+        caller = await check_base_version(self._node.context, caller, sequence, base_version)
         with self._charge_quota(caller, sequence):
             base = await self._load_base(request)
             body = await self._receive_body(request, sequence, base)

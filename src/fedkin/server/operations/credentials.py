@@ -19,6 +19,7 @@ from fedkin.protocol.admin import CredentialState, CredentialsUpdate
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
 from fedkin.protocol.names import validate_name
 from fedkin.server.operations.admin import AdminService
+from fedkin.server.operations.partitions import plan_enrollment, plan_repetition
 from fedkin.server.operations.preconditions import (
     Precondition,
     check_generation,
@@ -64,7 +65,8 @@ class CredentialService:
             changes.append(CredentialChange(client_id, generation, token_hash, time_ms))
         if len(federation.clients.keys() | update.token_hashes.keys()) > MAX_CLIENTS_PER_FEDERATION:
             raise InvalidRequestError(f"a federation has at most {MAX_CLIENTS_PER_FEDERATION} clients")
-        await self._commit_credentials(federation, federation.lifecycle.history_key, changes)
+        partitions = plan_enrollment(federation, update.token_hashes, update.partition)
+        await self._commit_credentials(federation, federation.lifecycle.history_key, changes, *partitions)
 
     async def revoke_client(self, name: str, client_id: str, precondition: Precondition) -> None:
         """Invalidate the client's token, and exclude its upload from new models."""
@@ -134,6 +136,8 @@ class CredentialService:
             await self._commit_credentials(federation, history, changes)
             for change, time_ms in erasures:
                 await self._repeat_erasure(federation, history, change, time_ms)
+            if partitions := plan_repetition(federation, states):
+                await self._admin.commit_record(*(replace(each, history=history) for each in partitions))
         return self.list_dependent_ids(name)
 
     async def _read_client(
@@ -156,10 +160,10 @@ class CredentialService:
         await self._commit_credentials(federation, federation.lifecycle.history_key, [change])
 
     async def _commit_credentials(
-        self, federation: Federation, history: HistoryKey, changes: list[CredentialChange]
+        self, federation: Federation, history: HistoryKey, changes: list[CredentialChange], *others: Record
     ) -> None:
         if changes:
-            await self._admin.commit_record(_create_credential_record(federation, history, changes))
+            await self._admin.commit_record(_create_credential_record(federation, history, changes), *others)
 
     async def _repeat_erasure(
         self, federation: Federation, history: HistoryKey, change: CredentialChange, time_ms: int

@@ -2,10 +2,12 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import structlog
+from msgspec.structs import replace
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.records import ModelRecord
@@ -16,6 +18,7 @@ from fedkin.protocol.errors import (
     ExpiredError,
     NotFoundError,
     OutcomeUnknownError,
+    OverloadedError,
     UnavailableError,
 )
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
@@ -24,6 +27,7 @@ from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.base_versions import record_model_read
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.state.phases import get_time_ms
@@ -52,22 +56,30 @@ class _DigestMismatchError(UnavailableError):
         self.digest = digest
 
 
-def describe_model(model: Model, inputs: list[Upload]) -> ModelInfo:
+def describe_model(client: Client, model: Model, inputs: list[Upload]) -> ModelInfo:
     lineage = [
         LineageEntry(upload.client_id, upload.sequence, upload.round_id, upload.digest, weight)
         for upload, weight in zip(inputs, model.get_weights(), strict=True)
     ]
-    return ModelInfo(model.client_id, model.version, model.blend.digest, lineage, model.blend.omitted_weight)
+    replacement, blend = client.find_replacement(model.version, inputs), model.blend
+    return ModelInfo(model.client_id, model.version, blend.digest, lineage, blend.omitted_weight, replacement)
 
 
 class ModelReader:
     def __init__(
-        self, context: NodeContext, coordinator: Coordinator, history: HistoryFinder, lineages: LineageCheck
+        self,
+        context: NodeContext,
+        coordinator: Coordinator,
+        history: HistoryFinder,
+        lineages: LineageCheck,
+        remove_erased_inputs: Callable[[FederationRuntime, Client], Awaitable[None]],
     ) -> None:
+        """`remove_erased_inputs` rebuilds the model of a client that has no upload."""
         self._context = context
         self._coordinator = coordinator
         self._history = history
         self._lineages = lineages
+        self._remove_erased_inputs = remove_erased_inputs
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         """Read linearizably. Without a quorum, if `min_version` is stated, read this node's version."""
@@ -106,6 +118,7 @@ class ModelReader:
             cause = UnavailableError(f"the model of client {caller.client_id!r} changed during each read")
             try:
                 if result := await read_model(runtime, client):
+                    await record_model_read(self._context, caller, client, result.info.version)
                     return result
             except ExpiredError:
                 if client.version == version:
@@ -142,13 +155,13 @@ class ModelReader:
                 f"version {version} does not exist: "
                 f"client {client.client_id!r} has versions 0 to {client.version}"
             )
-        if version in (0, client.base_version):
+        if client.is_initial_version(version):
             return _describe_initial_model(runtime, client, version)
         if client.is_version_erased(version):
             raise ExpiredError(f"the lineage of version {version} was erased")
         if not (model := await self._history.find_model(runtime, client.client_id, version)):
             raise ExpiredError(f"the lineage of version {version} is older than history_retention_s")
-        return describe_model(model, await self._find_inputs(runtime, model))
+        return describe_model(client, model, await self._find_inputs(runtime, model))
 
     async def read_version(self, caller: Caller, version: int) -> CloudModel:
         """Blend a retained version again. Raises `ExpiredError` if one of its inputs is not retained."""
@@ -204,12 +217,16 @@ class ModelReader:
             self._coordinator.blends.remove_blend(inputs[0].attempt_id)
             _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
             raise _DigestMismatchError(model, digest)
-        return CloudModel(describe_model(model, inputs), payload)
+        return CloudModel(describe_model(runtime.federation.clients[model.client_id], model, inputs), payload)
 
     async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
         """Return None if the client or a neighbor has changed meanwhile, or a neighbor's upload is lost."""
         upload, version = client.upload, client.version
-        assert upload
+        if client.is_fenced:
+            raise OverloadedError(f"federation {runtime.federation.name!r} is being rolled back")
+        if not upload:
+            await self._remove_erased_inputs(runtime, client)
+            return None
         blend = self._coordinator.blends.find_blend(upload.attempt_id)
         if not (draft := (blend and blend.draft) or self._create_draft(runtime, client, upload)):
             return None
@@ -239,7 +256,10 @@ class ModelReader:
         if not model and not client.needs_model and client.upload == upload:
             # Another request for the same blend may have committed it first.
             model = client.model if client.model and client.model.blend == record.blend else None
-        return CloudModel(plan.describe_model(upload, model), payload) if model else None
+        if not model:
+            return None
+        replacement = client.find_replacement(model.version, [upload])
+        return CloudModel(replace(plan.describe_model(upload, model), replacement=replacement), payload)
 
     def _create_draft(self, runtime: FederationRuntime, client: Client, upload: Upload) -> ModelDraft | None:
         settings_generation, start_position = (
@@ -257,4 +277,5 @@ class ModelReader:
 
 
 def _describe_initial_model(runtime: FederationRuntime, client: Client, version: int) -> ModelInfo:
-    return ModelInfo(client.client_id, version, runtime.federation.definition.initial_digest, [])
+    digest, replacement = runtime.federation.definition.initial_digest, client.find_replacement(version, [])
+    return ModelInfo(client.client_id, version, digest, [], replacement=replacement)

@@ -28,6 +28,8 @@ class Caller:
     """The time that authentication waited for the ledger, which counts toward the request's deadline."""
     token_hash: str | None = None
     """None for the administrator."""
+    base_version: int = 0
+    """The version that an upload was trained from."""
 
 
 def try_authenticate(context: NodeContext, federation: str, client_id: str, token: str) -> Caller | None:

@@ -18,6 +18,8 @@ from fedkin.ledger.records import (
     DeletionRecord,
     ErasureRecord,
     FederationRecord,
+    FenceRecord,
+    PartitionRecord,
     PhaseRecord,
     Record,
     SettingsRecord,
@@ -155,7 +157,7 @@ class FederationRegistry:
         if isinstance(record, _ADMIN_RECORD_TYPES) and (changed := self.runtimes.get(record.federation)):
             changed.changed_at = time.monotonic()
         match record:
-            case SettingsRecord():
+            case SettingsRecord() | FenceRecord() | PartitionRecord():
                 self.runtimes[record.federation].update_settings()
             case FederationRecord():
                 self.runtimes[record.name] = self._create_runtime(record.name)

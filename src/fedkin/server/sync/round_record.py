@@ -41,6 +41,7 @@ def create_round_record(uploads: list[PendingUpload], placements: list[Placement
             upload.sequence,
             settings_generation,
             upload.max_ordinal,
+            upload.caller.base_version,
             bytes.fromhex(upload.digest),
             attempt_id,
             bytes.fromhex(model_digest),

@@ -40,6 +40,7 @@ def convert_rows(
             client.model = _convert_model(upload_ids, client.model)
         if client.upload:
             _replace_latest_upload(client, uploads.get(upload_ids[client.upload.upload_id]), lost_ids)
+        client.replaced_upload_id = progress.get_upload_id(client.replaced_upload_id)
         if lost_ids and client.model and not lost_ids.isdisjoint(client.model.get_upload_ids()):
             client.has_erased_input = True  # The next read builds a version without the lost input.
     return [_convert_model(upload_ids, model) for model in models], clients
@@ -65,7 +66,7 @@ def _replace_latest_upload(client: ClientRow, upload: Upload | None, lost_ids: s
     if upload and upload.get_receipt() != client.upload.get_receipt():
         raise ValueError(f"the latest upload of client {client.client_id!r} differs from its receipt")
     if upload and upload.upload_id in lost_ids:
-        client.profile, client.used_sequences = b"", (1, upload.sequence + 1)
+        client.profile, client.used_sequences = b"", (1, client.highest_sequence + 1)
         client.erasure_base_version = client.first_unerased_version
         client.base_version, client.model, client.has_erased_input = client.version + 1, None, False
     client.upload = upload if upload and upload.attempt_id else None

@@ -13,7 +13,13 @@ from fedkin.ledger.rules.export_checks import list_required_ids
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.rules.retention import get_receipt_round_id
 from fedkin.ledger.state import Federation, Upload
-from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
+from fedkin.protocol.errors import (
+    ConflictError,
+    FedkinError,
+    InvalidRequestError,
+    OverloadedError,
+    UnavailableError,
+)
 from fedkin.protocol.transfer import (
     FIRST_MODEL_KEY,
     MAX_BATCH_PAYLOAD_BYTES,
@@ -75,6 +81,8 @@ class Exporter:
         federation = await self._read_federation(name)
         replica, cluster = self._context.replica, self._context.state.cluster
         payload_size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
+        if federation.lifecycle.pending_rollback:  # No copy may have a part of it.
+            raise OverloadedError(f"federation {name!r} is being rolled back")
         # No await separates these reads of the state, so they show one position.
         position, last_upload_id = cluster.position, cluster.last_upload_id
         retention, erasure_count, lifecycle = (

@@ -202,7 +202,14 @@ def convert_credential(credential: ArchivedCredential, client: Client | None) ->
     """An erasure by release 0.2.0 that `client` lacks gets the earliest time."""
     is_erasure_missing = credential.erased_sequence > (client.erased_sequence if client else 0)
     erased_time_ms = credential.erased_time_ms or int(is_erasure_missing)
-    return CredentialState(credential.time_ms, credential.generation, credential.token_hash, erased_time_ms)
+    return CredentialState(
+        credential.time_ms,
+        credential.generation,
+        credential.token_hash,
+        erased_time_ms,
+        credential.partition,
+        credential.partition_time_ms,
+    )
 
 
 def check_plan(name: str, plan: TakeOverPlan, request: TakeOverRequest, writer_id: str) -> None:

@@ -33,6 +33,7 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
     replaceContent(status, createBadge(client.state), createNote(describeSelection(client, selected, version)));
     inputsNote.textContent = selected ? `Version ${selected.model.version}, ${formatCount(lineage.length, "upload")}` : "No model";
     for (const { name, format, note, tile } of signalViews) tile.update(format(selected?.signals[name]), note);
+    if (selected?.model.replacement) inputsNote.textContent += `. ${describeReplacement(selected.model)}`;
     const rows = [...lineage.slice(0, 1), ...lineage.slice(1).sort((left, right) => right.weight - left.weight)];
     renderWeights(inputs.body, rows, "weight", [["Weight"], ["Sequence", "optional"], ["Round", "optional"]], (entry) => [
       formatNumber(entry.sequence),
@@ -94,6 +95,13 @@ function renderWeights(container, entries, weightField, columns, getOtherCells) 
   renderTable(container, [["Client", "left"], ...columns], rows, "scroll");
 }
 
+function describeReplacement({ version, replacement }) {
+  if (!replacement) return "";
+  const { kind, source_client_id, source_version, is_exact } = replacement;
+  const source = kind === "rollback" ? `Rollback to version ${source_version}` : `Copy of version ${source_version} of ${source_client_id}`;
+  return source + (version > replacement.version ? ", issued again" : is_exact ? "" : ", without some inputs");
+}
+
 function createNeighborsCard(getPath, signal) {
   const from = createDateInput("From", signal, (value, options) => updateRoute({ query: { from: value || UNLIMITED_DATE } }, options));
   const to = createDateInput("To", signal, (value, options) => updateRoute({ query: { to: value } }, options));
@@ -137,7 +145,7 @@ function createVersionsCard(getPath, signal, showModels) {
       if (String(model.version) === selectedVersion) link.ariaCurrent = "true";
       return [
         link,
-        createElement("span", "wrap-words", formatTime(uploaded_at_s)),
+        createElement("span", "wrap-words", [formatTime(uploaded_at_s), describeReplacement(model)].filter(Boolean).join(". ")),
         formatNumber(model.lineage.length),
         formatPercent(signals.self_weight),
         formatNumber(signals.effective_neighbor_count, 1),

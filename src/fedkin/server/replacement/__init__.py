@@ -1,0 +1,1 @@
+"""Versions that copy an existing one: rollbacks and first models."""

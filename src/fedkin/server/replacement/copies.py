@@ -1,0 +1,140 @@
+"""Turns a version into another client's or a later one: its remaining inputs, its digest and its profile."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from fedkin.attention.inspection import inspect_payloads
+from fedkin.attention.restoration import InspectedUpload, restore_profile
+from fedkin.ledger.packing import pack_upload
+from fedkin.ledger.replacement_types import CopiedModel, ModelOrigin
+from fedkin.ledger.rules.replacement import is_input_permitted
+from fedkin.ledger.state import Client, Federation, Upload
+from fedkin.protocol.completeness import COUNT_MASK
+from fedkin.protocol.concurrency import gather_calls
+from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.schema import Bytes
+from fedkin.server.holder.reader import UploadLostError, UploadReader
+from fedkin.server.replacement.sources import Source
+from fedkin.server.state.federations import FederationRuntime
+from fedkin.server.sync.coordinator import Coordinator
+from fedkin.server.sync.plan import plan_repeat
+
+_READ_BYTES = 16 * 2**20
+_CONCURRENT_READ_COUNT = 3
+
+
+class CopyPlan(NamedTuple):
+    client: Client
+    expected_version: int
+    source: Source
+    inputs: list[Upload]
+    weights: list[float]
+    is_exact: bool
+    has_expired_input: bool
+
+    @property
+    def own_upload(self) -> Upload | None:
+        return self.inputs[0] if self.inputs and self.inputs[0].client_id == self.client.client_id else None
+
+    @property
+    def needs_profile(self) -> bool:
+        """Whether the client's profile describes another upload or model."""
+        if not (upload := self.own_upload):
+            return False
+        return not (self.is_exact and upload == self.client.upload and self.source.model == self.client.model)
+
+
+def plan_copy(
+    federation: Federation, client: Client, source: Source, uploads: Mapping[int, Upload]
+) -> CopyPlan:
+    """Leave out the inputs that a new version of `client` cannot have, and those that `uploads` lacks."""
+    if not (model := source.model) or source.client.is_version_erased(source.version):
+        is_exact = not (model or source.is_erased or source.is_expired)
+        return CopyPlan(client, client.version, source, [], [], is_exact, source.is_expired)
+    inputs, weights, has_expired_input = [], [], False
+    for upload_id, weight in zip(upload_ids := model.get_upload_ids(), model.get_weights(), strict=True):
+        upload = uploads.get(upload_id)
+        if upload and not is_input_permitted(client, federation.clients[upload.client_id], upload.sequence):
+            continue
+        if upload and upload.attempt_id and federation.retention.is_retained(upload_id):
+            inputs.append(upload)
+            weights.append(weight)
+        else:
+            has_expired_input = True
+    if not (is_exact := len(inputs) == len(upload_ids)) and inputs:
+        bits = (np.array(weights) / sum(weights)).view(np.int64)
+        weights = (bits & ~COUNT_MASK | len(inputs) - 1).view(np.float64).tolist()
+    return CopyPlan(client, client.version, source, inputs, weights, is_exact, has_expired_input)
+
+
+class ModelCopier:
+    """It keeps the sketch of each upload that it has read, so use one for each operation."""
+
+    def __init__(self, runtime: FederationRuntime, coordinator: Coordinator) -> None:
+        self._runtime, self._coordinator = runtime, coordinator
+        self._inspected: dict[int, InspectedUpload] = {}
+
+    async def inspect_inputs(self, reader: UploadReader, plans: Sequence[CopyPlan]) -> None:
+        """Read what the profiles of `plans` need. Raises `UnavailableError` or `UploadLostError`."""
+        missing = {each.upload_id: each for plan in plans if plan.needs_profile for each in plan.inputs}
+        uploads = [missing[upload_id] for upload_id in sorted(missing.keys() - self._inspected.keys())]
+        count, errors = max(1, _READ_BYTES // self._runtime.schema.size_bytes), list[FedkinError]()
+
+        async def inspect_group(group: list[Upload]) -> None:
+            results = list(zip(group, await reader.read_payloads(group), strict=True))
+            errors.extend(result for _, result in results if isinstance(result, FedkinError))
+            payloads = {upload: result for upload, result in results if not isinstance(result, FedkinError)}
+            self._inspected.update(await asyncio.to_thread(self._inspect_payloads, payloads))
+
+        calls = (inspect_group(uploads[start : start + count]) for start in range(0, len(uploads), count))
+        await gather_calls(calls, _CONCURRENT_READ_COUNT)
+        if lost_ids := [
+            each for error in errors if isinstance(error, UploadLostError) for each in error.upload_ids
+        ]:
+            raise UploadLostError(lost_ids)
+        if errors:
+            raise errors[0]
+
+    async def create_copy(self, plan: CopyPlan, kind: Literal["rollback", "like"] | None) -> CopiedModel:
+        """Call `inspect_inputs` first if the client has an own input. It raises the same errors."""
+        federation, client, source = self._runtime.federation, plan.client, plan.source
+        indexes = [federation.clients[upload.client_id].index for upload in plan.inputs]
+        own_upload, profile = plan.own_upload, b""
+        if own_upload and plan.needs_profile:
+            profile = restore_profile(
+                client.profile,
+                [self._inspected[upload.upload_id] for upload in plan.inputs],
+                plan.weights,
+                indexes[1:],
+                max(0, own_upload.ordinal - federation.table.latest_count),
+            )
+        digest = source.model.blend.digest if source.model else ""
+        if plan.inputs and not plan.is_exact:
+            _, digest = await self._coordinator.blend_model(
+                self._runtime, plan_repeat(federation, plan.inputs, plan.weights)
+            )
+        return CopiedModel(
+            client.index,
+            plan.expected_version,
+            ModelOrigin(kind, source.client.index, source.version, plan.is_exact) if kind else None,
+            digest,
+            [
+                (each.upload_id, index, each.sequence)
+                for each, index in zip(plan.inputs, indexes, strict=True)
+            ],
+            plan.weights,
+            pack_upload(own_upload, federation.federation_id, client.index) if own_upload else b"",
+            profile,
+        )
+
+    def _inspect_payloads(self, payloads: dict[Upload, Bytes]) -> dict[int, InspectedUpload]:
+        sketchers = [self._runtime.attention.sketcher for _ in payloads]
+        sketches, traits = inspect_payloads(sketchers, list(payloads.values()))
+        inspected = {}
+        for upload, sketch, upload_traits in zip(payloads, sketches, traits, strict=True):
+            assert isinstance(sketch, np.ndarray), "a committed upload is finite"
+            inspected[upload.upload_id] = InspectedUpload.from_sketch(sketch, upload_traits)
+        return inspected

@@ -1,0 +1,204 @@
+"""Plans and starts a rollback. `fedkin.server.replacement.driver` completes it."""
+
+import asyncio
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import FenceRecord
+from fedkin.ledger.replacement_types import RollbackPoint
+from fedkin.ledger.state import Client, Federation, Upload
+from fedkin.protocol.errors import (
+    ConflictError,
+    ExpiredError,
+    InvalidRequestError,
+    NotFoundError,
+    UnavailableError,
+)
+from fedkin.protocol.replacement import RollbackPlan, RollbackRequest, RollbackStatus, RollbackTarget
+from fedkin.server.operations.admin import AdminService
+from fedkin.server.operations.preconditions import Precondition, check_generation
+from fedkin.server.replacement.copies import plan_copy
+from fedkin.server.replacement.sources import Source, find_inputs, find_point, find_sources
+from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_history_id, get_time_ms
+
+MAX_CLOCK_LEAD_S = 60
+"""A target may be this far in the future, since the operator's clock is not the node's."""
+_MAX_NAMED_CLIENT_COUNT = 5
+
+
+class Sources(NamedTuple):
+    sources: list[Source]
+    uploads: dict[int, Upload]
+    """Their inputs, by id."""
+
+
+async def load_sources(
+    context: NodeContext, federation: Federation, point: RollbackPoint, clients: Iterable[Client]
+) -> Sources:
+    """Raises `UnavailableError`."""
+    replica, versions = context.replica, {client.index: client.version for client in clients}
+    await replica.sync_history()
+    replica.check_absence()
+    sources = await asyncio.to_thread(find_sources, replica.database.history, federation, point, versions)
+    uploads = await asyncio.to_thread(find_inputs, replica.database.history, federation.name, sources)
+    if context.state.federations.get(federation.name) is not federation:
+        raise UnavailableError(f"this node's state of federation {federation.name!r} was replaced meanwhile")
+    return Sources(sources, uploads)
+
+
+class RollbackService:
+    def __init__(self, context: NodeContext, admin: AdminService) -> None:
+        self._context = context
+        self._admin = admin
+        self._lock = asyncio.Lock()
+        """A retry waits for the attempt before it, instead of reading the history beside it."""
+
+    async def get_status(self, name: str) -> RollbackStatus:
+        return self._describe_status(await self._admin.read_federation(name))
+
+    async def plan_rollback(
+        self, name: str, target: RollbackTarget, precondition: Precondition
+    ) -> RollbackPlan:
+        async with self._lock:
+            federation = await self._admin.read_changeable_federation(name, precondition)
+            return (await self._create_plan(federation, target))[0]
+
+    async def start_rollback(
+        self, name: str, request: RollbackRequest, precondition: Precondition
+    ) -> RollbackStatus:
+        async with self._lock:
+            federation = await self._admin.read_changeable_federation(name, precondition)
+            job, status = federation.lifecycle.rollback, self._describe_status(federation)
+            if job and job.request_id == request.request_id:
+                return status
+            check_generation(
+                f"the last rollback of federation {name!r}", status.generation, request.expected_generation
+            )
+            if status.pending_count:
+                raise ConflictError(f"another rollback of federation {name!r} is not finished")
+            history = federation.lifecycle.history_key
+            plan, point, (sources, uploads) = await self._create_plan(federation, request.target)
+            mask = np.zeros(len(federation.clients), bool)
+            mask[[source.client.index for source in sources]] = True
+            while True:
+                if not request.allows_expired and (
+                    expired_ids := plan.expired_ids or _list_expired_ids(federation, sources, uploads)
+                ):
+                    raise _create_expiry_error(expired_ids)
+                record = FenceRecord(
+                    name,
+                    history,
+                    status.generation,
+                    request.request_id,
+                    point,
+                    np.packbits(mask).tobytes(),
+                    federation.retention.expired_at_s,
+                )
+                verdict = (await self._context.ledger.commit(record)).verdict
+                if verdict is Verdict.APPLIED:
+                    return self._describe_status(federation)
+                if (
+                    verdict is not Verdict.INPUT_EXPIRED
+                    or self._context.state.federations.get(name) is not federation
+                ):
+                    raise UnavailableError(f"the ledger rejected the rollback: {verdict.value}")
+
+    async def _create_plan(
+        self, federation: Federation, target: RollbackTarget
+    ) -> tuple[RollbackPlan, RollbackPoint, Sources]:
+        """The result has only the sources of the clients that get a new version."""
+        point = await self._find_point(federation, target)
+        found = await load_sources(self._context, federation, point, _select_clients(federation, target))
+        sources = [source for source in found.sources if not _is_current_rollback(source)]
+        copies = await asyncio.to_thread(
+            list, (plan_copy(federation, source.client, source, found.uploads) for source in sources)
+        )
+        plan = RollbackPlan(
+            point.round_id,
+            len(sources),
+            len(found.sources) - len(sources),
+            [each.client.client_id for each in copies if not (each.is_exact or each.has_expired_input)],
+            [each.client.client_id for each in copies if each.has_expired_input],
+        )
+        inputs = {each.upload_id: each for copy in copies for each in copy.inputs}
+        return plan, point, Sources(sources, inputs)
+
+    async def _find_point(self, federation: Federation, target: RollbackTarget) -> RollbackPoint:
+        replica, cluster, time_ms = self._context.replica, self._context.state.cluster, get_time_ms()
+        last_upload_id, round_id = cluster.last_upload_id, federation.get_round_id(cluster.position)
+        if (target.round_id is None) == (target.time_s is None):
+            raise InvalidRequestError("exactly one of round_id and time_s must be set")
+        if (target.round_id or 0) > round_id:
+            raise InvalidRequestError(f"round_id {target.round_id} is after the current round, {round_id}")
+        if (lead_s := (target.time_s or 0) - time_ms / 1000) > MAX_CLOCK_LEAD_S:
+            raise InvalidRequestError(f"the time is {lead_s:,.0f} s in the future: check its time zone")
+        if federation.lifecycle.pending_backfill:
+            raise ConflictError(
+                f"federation {federation.name!r} still lacks old uploads and lineages of its move or "
+                "restore: let that command finish, or repeat it"
+            )
+        await replica.sync_history()
+        return await asyncio.to_thread(
+            find_point, replica.database.history, federation.name, target, last_upload_id, round_id, time_ms
+        )
+
+    def _describe_status(self, federation: Federation) -> RollbackStatus:
+        history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
+        if not (job := federation.lifecycle.rollback):
+            return RollbackStatus(history_id)
+        return RollbackStatus(
+            history_id,
+            job.generation,
+            job.point.round_id,
+            job.client_count,
+            job.pending_count,
+            job.inexact_count,
+        )
+
+
+def _select_clients(federation: Federation, target: RollbackTarget) -> list[Client]:
+    if target.client_ids is None:
+        return federation.clients_by_index
+    if unknown_ids := set(target.client_ids) - federation.clients.keys():
+        raise NotFoundError(
+            f"{len(unknown_ids):,} of client_ids are not enrolled in federation {federation.name!r}, "
+            f"such as {min(unknown_ids)!r}"
+        )
+    return [federation.clients[client_id] for client_id in target.client_ids]
+
+
+def _is_current_rollback(source: Source) -> bool:
+    """Whether the client has neither uploaded nor got another version since a rollback to `source`."""
+    client = source.client
+    return any(
+        (last.kind, last.source_version, last.version, last.sequence)
+        == ("rollback", source.version, client.version, client.highest_sequence)
+        for last in client.replacements[-1:]
+    )
+
+
+def _list_expired_ids(federation: Federation, sources: list[Source], uploads: dict[int, Upload]) -> list[str]:
+    """Return the clients whose lineage or one of whose inputs among `uploads` has expired since the plan."""
+    retention = federation.retention
+    expired_ids = {upload_id for upload_id in uploads if not retention.is_retained(upload_id)}
+    return [
+        client.client_id
+        for client, version, model, *_ in sources
+        if model
+        and (
+            (expired_ids and not expired_ids.isdisjoint(model.get_upload_ids()))
+            or (model.round_id <= retention.history_horizon and version != client.version)
+        )
+    ]
+
+
+def _create_expiry_error(client_ids: list[str]) -> ExpiredError:
+    return ExpiredError(
+        f"nothing was changed, because inputs of the models of {len(client_ids):,} clients at that point "
+        f"have expired, such as {', '.join(client_ids[:_MAX_NAMED_CLIENT_COUNT])}. Choose a later point, or "
+        "pass --allow-expired to blend their remaining inputs"
+    )

@@ -1,0 +1,77 @@
+"""Refuses uploads that were trained from a replaced model. The state machine checks the base version again.
+
+A client that states no base version is taken to have the last model that it has read.
+"""
+
+import dataclasses
+import time
+
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import ModelReadRecord
+from fedkin.ledger.sequences import contains_sequence
+from fedkin.ledger.state import Client, Federation
+from fedkin.protocol.errors import (
+    ModelReplacedError,
+    OutcomeUnknownError,
+    OverloadedError,
+    UnavailableError,
+    UploadRefusedError,
+)
+from fedkin.server.state.authentication import Caller, get_client
+from fedkin.server.state.context import NodeContext
+
+
+async def check_base_version(
+    context: NodeContext, caller: Caller, sequence: int, stated_version: int | None
+) -> Caller:
+    """Return `caller` with the base version for the upload's record. A retry of a saved upload passes."""
+    runtime, client = get_client(context, caller)
+    if not client.min_base_version and not stated_version:
+        return caller
+    if _get_base_version(client, stated_version) < client.min_base_version:
+        started_at = time.monotonic()
+        try:  # This node may lack the client's read, or the end of its fence.
+            await context.ledger.wait_until_current()
+        except UnavailableError as error:
+            is_saved = contains_sequence(client.used_sequences, sequence)
+            raise (OutcomeUnknownError if is_saved else UploadRefusedError)(str(error)) from error
+        caller = dataclasses.replace(caller, waited_s=caller.waited_s + time.monotonic() - started_at)
+        runtime, client = get_client(context, caller)
+    base_version = _get_base_version(client, stated_version)
+    if not contains_sequence(client.used_sequences, sequence):
+        if base_version < client.min_base_version and not client.is_fenced:
+            raise ModelReplacedError(
+                f"a rollback has replaced the models of client {client.client_id!r} before version "
+                f"{client.min_base_version}, so upload {sequence} is refused: train from the current model"
+            )
+        if _is_held(runtime.federation, client):
+            raise OverloadedError(f"federation {caller.federation!r} is being rolled back")
+    return dataclasses.replace(caller, base_version=base_version)
+
+
+async def record_model_read(context: NodeContext, caller: Caller, client: Client, version: int) -> None:
+    """Call it before a client gets its current model. Raises `UnavailableError`."""
+    if not client.has_unread_rollback or version < client.min_base_version or not caller.token_hash:
+        return
+    history = context.registry.get_runtime(caller.federation).federation.lifecycle.history_key
+    try:
+        outcome = await context.ledger.commit(
+            ModelReadRecord(caller.federation, history, client.client_id, version)
+        )
+    except OutcomeUnknownError as error:
+        raise UnavailableError(str(error)) from error
+    if outcome.verdict is Verdict.NOT_ACTIVE:
+        raise UnavailableError(outcome.verdict.value)
+
+
+def _get_base_version(client: Client, stated_version: int | None) -> int:
+    if stated_version is not None:
+        return stated_version
+    return 0 if client.has_unread_rollback or client.is_fenced else client.min_base_version
+
+
+def _is_held(federation: Federation, client: Client) -> bool:
+    """Until a rollback ends, too few of its clients are neighbors again for a good blend."""
+    if not (job := federation.lifecycle.pending_rollback):
+        return False
+    return client.is_fenced or any(each.round_id >= job.start_round_id for each in client.replacements[-1:])

@@ -1,0 +1,95 @@
+"""Rollbacks, first models and partitions across restarts, backups, the archive and moves."""
+
+import time
+
+import pytest
+
+from fedkin import Client, ModelReplacedError
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.replacement.fleet import Fleet, list_contents, list_input_ids
+from tests.transfer.commands import run_command
+
+
+def create_rolled_back_fleet(cluster, name, tmp_path):
+    """Return the fleet, whose clients have not read their versions, those versions' models, and a round."""
+    fleet = Fleet(cluster, name, 4)
+    cluster.admin.set_partition(name, ["store-3"], "canary")
+    early_round_id, early_models = fleet.run_rounds(2), list(fleet.models)
+    round_id, expected = fleet.run_rounds(2), list(fleet.models)
+    fleet.run_rounds(2, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    (credentials,) = cluster.admin.enroll_clients(name, ["new"], like="store-0")
+    fleet.clients.append(Client(credentials, tmp_path / "new"))
+    return fleet, [*expected, expected[0]], early_round_id, early_models
+
+
+def check_fleet(fleet, expected, early_round_id, early_models):
+    with pytest.raises(ModelReplacedError):
+        fleet.clients[1].sync(fleet.train(fleet.models[1]))
+    assert fleet.admin.get_upload(fleet.name, "store-1", 6)
+    assert list_contents(fleet.read_models()) == list_contents(expected)
+    assert [model.replacement.kind for model in fleet.models] == [*["rollback"] * 4, "like"]
+    fleet.run_rounds(1)
+    assert [entry.sequence for entry in fleet.models[0].lineage] == [7, 4, 4]
+    assert list_input_ids(fleet.models[3]) == {"store-3"}
+    fleet.roll_back(to_round=early_round_id)
+    assert list_contents(fleet.read_models()[:4]) == list_contents(early_models)
+    assert not fleet.models[4].lineage
+
+
+def test_restart(cluster, name, tmp_path):
+    state = create_rolled_back_fleet(cluster, name, tmp_path)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")  # It writes a checkpoint.
+    cluster.kill_node(0)
+    cluster.start_node(0)
+    check_fleet(*state)
+
+
+@pytest.mark.parametrize("source", ["file", "archive"])
+def test_restore(cluster, name, tmp_path, source):
+    state = create_rolled_back_fleet(cluster, name, tmp_path)
+    if source == "file":
+        run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+        run_command(None, "federation", "verify-backup", tmp_path / "backup")
+    else:
+        wait_until(
+            lambda: cluster.admin.get_cluster_status().archive.backup_lags_s.get(name) == 0,
+            "the backup is current",
+            90,
+        )
+    arguments = [tmp_path / "backup"] if source == "file" else ["--from-archive", name]
+    run_command(cluster, "federation", "restore", *arguments, "--replace", input_text=f"{name}\n")
+    run_command(cluster, "federation", "resume", name, "--confirm", name)
+    check_fleet(*state)
+
+
+def test_move(cluster, archive, name, tmp_path):
+    fleet, *others = create_rolled_back_fleet(cluster, name, tmp_path)
+    with LocalCluster(1, archive=archive) as destination:
+        run_command(cluster, "federation", "move", name, "--to", destination.admin_path)
+        fleet.admin = destination.admin
+        check_fleet(fleet, *others)
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_restore_repeats_later_partitions_and_can_discard_later_training(
+    archive, name, tmp_path, has_archive
+):
+    with LocalCluster(1, archive=archive if has_archive else None) as cluster:
+        name = f"{name}-{tmp_path.name[-8:]}"
+        fleet = Fleet(cluster, name, 3)
+        fleet.run_rounds(3)
+        expected = list(fleet.models)
+        run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+        fleet.run_rounds(2, is_corrupt=True)
+        cluster.admin.enroll_clients(name, ["new"], partition="de")
+        cluster.admin.set_partition(name, ["store-2"], "canary")
+
+        run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+        fleet.roll_back(to=time.time())
+        cluster.admin.resume_federation(name, confirm=name, trust_credentials=not has_archive)
+
+        assert [each.partition for each in cluster.admin.list_clients(name)] == ["", "", "canary", "de"]
+        fleet.run_rounds(1)
+        assert list_contents(fleet.models) == list_contents(expected)
