@@ -16,7 +16,7 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from faults.disk import LoopDisk, run_command
-from faults.launcher import get_clock_offset_path
+from faults.launcher import get_clock_offset_path, get_sealing_path
 from faults.network import CLIENTS, Link, Network
 from faults.next_release import get_release_path, read_release_offset
 from fedkin.client.admin.audit import iterate_fragment_reports
@@ -186,14 +186,23 @@ class Injector:
 
     @contextmanager
     def damage_history(self, nodes: list[int]) -> Iterator[None]:
-        """Flip a bit in each history file of running nodes, whose scrub must find it."""
-        for index in nodes:
-            for path in self.cluster.get_data_directory(index).glob("ledger-history/*.*"):
-                with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-                    offset = os.fstat(file.fileno()).st_size // 2
-                    data = bytes(byte ^ 1 for byte in os.pread(file.fileno(), 1, offset))
-                    os.pwrite(file.fileno(), data, offset)
+        """Flip a bit in each history file of running nodes, which must replace them all."""
+        sealing_paths = [get_sealing_path(config) for config in self.cluster.configs]
+        directories = [self.cluster.get_data_directory(index) / "ledger-history" for index in nodes]
+        for path in sealing_paths:
+            path.touch()
+        wait_until(lambda: all(any(each.glob("*.models")) for each in directories), "pieces are sealed", 120)
+        paths = [path for each in directories for path in each.glob("[!.]*.*")]
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                offset = self._random.randrange(max(1, os.fstat(file.fileno()).st_size))
+                os.pwrite(
+                    file.fileno(), bytes(byte ^ 1 for byte in os.pread(file.fileno(), 1, offset)), offset
+                )
         yield
+        wait_until(lambda: not any(map(Path.exists, paths)), "the damaged files are replaced", 120)
+        for path in sealing_paths:
+            path.unlink()
 
     @contextmanager
     def tear_tail(self, nodes: list[int]) -> Iterator[None]:

@@ -17,13 +17,30 @@ from pathlib import Path
 from faults.network import FIRST_GROUP_ID
 from faults.next_release import install_release, read_release_offset
 from fedkin.cluster.config import NodeConfig, load_config
+from fedkin.ledger.history import maintenance
 
 _POLL_INTERVAL_S = 0.2
 _PR_SET_PDEATHSIG = 1
+_SEALED_ROW_COUNT = 32
 
 
 def get_clock_offset_path(config: NodeConfig) -> Path:
     return config.data_path.with_suffix(".clock-offset")
+
+
+def get_sealing_path(config: NodeConfig) -> Path:
+    """While this file exists, the node seals its history as if it had far more."""
+    return config.data_path.with_suffix(".seal-history")
+
+
+def _seal_history_on_request(path: Path) -> None:
+    def poll_request() -> None:
+        default_count = maintenance.MAX_JOURNAL_ROWS
+        while True:
+            maintenance.MAX_JOURNAL_ROWS = _SEALED_ROW_COUNT if path.exists() else default_count
+            time.sleep(_POLL_INTERVAL_S)
+
+    threading.Thread(target=poll_request, daemon=True).start()
 
 
 def _offset_wall_clock(path: Path) -> None:
@@ -52,6 +69,7 @@ def launch_node() -> None:
         os.setgid(FIRST_GROUP_ID + config.node_index)
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # setgid has cleared it.
     _offset_wall_clock(get_clock_offset_path(config))
+    _seal_history_on_request(get_sealing_path(config))
     if release_offset := read_release_offset(config):
         install_release(release_offset)
     runpy.run_module("fedkin", run_name="__main__")

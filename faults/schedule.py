@@ -66,7 +66,7 @@ def generate_episodes(
             *_create_majority_episodes(node_count, is_isolated, generator),
         ]
         generator.shuffle(episodes)
-        episodes += _create_archive_episodes(node_count)
+        episodes += _create_archive_episodes(node_count) + _create_history_episodes(node_count)
         episodes += _create_zone_episodes(is_isolated) * has_zones
         episodes = [
             item
@@ -89,7 +89,8 @@ def count_round_faults(node_count: int, is_isolated: bool, *, has_zones: bool = 
     creators = (_create_minority_episodes, _create_majority_episodes)
     episodes = [item for create in creators for item in create(node_count, is_isolated, generator)]
     episodes += _create_zone_episodes(is_isolated) * has_zones
-    return sum(len(item.faults) for item in episodes + _create_archive_episodes(node_count))
+    episodes += _create_archive_episodes(node_count) + _create_history_episodes(node_count)
+    return sum(len(item.faults) for item in episodes)
 
 
 def _create_zone_episodes(is_isolated: bool) -> list[Episode]:
@@ -147,6 +148,13 @@ def _create_archive_episodes(node_count: int) -> list[Episode]:
         Episode([outage, Fault("restart", all_nodes[: node_count // 2])], 1, is_leader_first=True),
         Episode([Fault("restore_backup", all_nodes)], OUTAGE_DURATION_S, has_quorum=False),
     ]
+
+
+def _create_history_episodes(node_count: int) -> list[Episode]:
+    """A running node finds the damage, and then one that starts with it."""
+    minority = list(range(node_count // 2))
+    damage = Fault("damage_history", minority)
+    return [Episode([damage], 1), Episode([damage, Fault("kill", minority)], 1, is_leader_first=True)]
 
 
 def _create_minority_episodes(node_count: int, is_isolated: bool, generator: random.Random) -> list[Episode]:

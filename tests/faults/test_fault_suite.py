@@ -59,6 +59,13 @@ def test_revocations_and_neighbor_counts_hold_across_a_restart_from_copies(tmp_p
     assert report.credential_change_count > 0
 
 
+def test_promises_hold_while_damaged_history_is_repaired(tmp_path: Path) -> None:
+    episodes = itertools.islice(generate_episodes(3, False, 1, {"damage_history"}), 2)
+    report = run_faults(tmp_path, 3, episodes, SETTINGS)
+    assert not report.violations, format_report(report)
+    assert report.fault_count == 3
+
+
 def test_revocations_hold_across_archive_outages_and_a_restore(tmp_path: Path) -> None:
     episodes = itertools.islice(generate_episodes(3, False, 1, {"unmount_archive", "restore_backup"}), 3)
     report = run_faults(tmp_path, 3, episodes, replace(SETTINGS, credential_change_interval_s=0.5))

@@ -1,21 +1,27 @@
 """The history gives the same answers from the journal and from pieces, and removes only what it may."""
 
 import contextlib
+import errno
+import itertools
 import random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedkin.ledger.database import Database
 from fedkin.ledger.history import maintenance, piece_writer, transfer
 from fedkin.ledger.history.piece import DamagedPieceError, Piece
 from fedkin.ledger.history.rows import MODELS, UPLOADS
 from fedkin.ledger.records import CredentialChange, CredentialRecord, DeletionRecord, SettingsRecord
+from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.server.maintenance.collection import Collector, find_garbage
 from tests.ledger.records import CLIENT_IDS, LedgerDriver
 from tests.ledger.stored_history import (
+    copy_history,
     count_models,
     count_uploads,
     flip_bit,
@@ -23,6 +29,7 @@ from tests.ledger.stored_history import (
     run_maintenance,
 )
 from tests.ledger.test_erasure import change_token, create_next_upload, erase_client
+from tests.ledger.test_history_gap import install_snapshot
 from tests.ledger.test_lifecycle import create_federation_record
 from tests.ledger.test_replica import add_syncs, list_retained_ids, open_replica
 
@@ -162,11 +169,7 @@ async def test_import_under_a_deleted_name_neither_reads_nor_finds_the_old_histo
 async def test_flipped_bit_changes_no_answer_and_is_repaired_from_a_peer(tmp_path, table):
     peer, driver, outcomes = await create_history(tmp_path / "peer", 12)
     keys = np.frombuffer(b"".join(each.upload.attempt_id for each in outcomes), "V16")
-    replica, generator = open_replica(path := tmp_path / "ledger"), random.Random(0)
-    for position, record in enumerate(driver.log, 1):
-        replica.machine.apply(position, record)
-    await replica.write_checkpoint()
-    run_maintenance(replica)
+    replica, generator = await follow_log(path := tmp_path / "ledger", driver), random.Random(0)
     for _ in range(100):
         replica.database.close()
         history = (replica := open_replica(path)).database.history
@@ -179,14 +182,149 @@ async def test_flipped_bit_changes_no_answer_and_is_repaired_from_a_peer(tmp_pat
             assert not len(find_garbage(history, keys, 2**40))
         with pytest.raises(DamagedPieceError):
             piece.verify_file()
-        ranges = transfer.list_damaged_ranges(piece)
-        paths = [tmp_path / f"patch-{index}" for index in range(len(ranges))]
-        for (first_key, last_key), patch_path in zip(ranges, paths, strict=True):
-            store = peer.database.history.store
-            transfer.export_piece(store, piece.info.federation_id, table, first_key - 1, last_key, patch_path)
-        transfer.repair_piece(history.store, piece, ranges, paths)
+        repair_from_peer(history.store, piece, peer, tmp_path)
         assert not history.store.damaged_names
         assert read_stored_rows(path, table).tobytes() == read_stored_rows(tmp_path / "peer", table).tobytes()
+
+
+def repair_from_peer(store, piece, peer, directory):
+    ranges = transfer.list_damaged_ranges(piece)
+    paths = [directory / f"patch-{index}" for index in range(len(ranges))]
+    for (first_key, last_key), path in zip(ranges, paths, strict=True):
+        transfer.export_piece(
+            peer.database.history.store, piece.info.federation_id, piece.table, first_key - 1, last_key, path
+        )
+    transfer.repair_piece(store, piece, ranges, paths)
+
+
+async def follow_log(path, driver):
+    replica = open_replica(path)
+    for position, record in enumerate(driver.log, 1):
+        replica.machine.apply(position, record)
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    return replica
+
+
+@pytest.mark.parametrize("table", [UPLOADS, MODELS], ids=lambda table: table.name)
+async def test_two_nodes_with_different_damage_repair_each_other_and_a_wiped_one(tmp_path, table):
+    first, driver, outcomes = await create_history(tmp_path / "first", 30)
+    replicas, pieces = [first, await follow_log(tmp_path / "second", driver)], []
+    for replica, fraction in zip(replicas, (0.01, 0.4), strict=True):
+        pieces += replica.database.history.store.view.pieces[driver.federation.federation_id, table.name]
+        flip_bit(pieces[-1].path, int(fraction * pieces[-1].info.size_bytes))
+    if table is UPLOADS:
+        with pytest.raises(DamagedPieceError):
+            first.database.export_snapshot(tmp_path / "damaged-export")
+    for replica, piece, peer in zip(replicas, pieces, reversed(replicas), strict=True):
+        assert len(transfer.list_damaged_ranges(piece)) == 1
+        repair_from_peer(replica.database.history.store, piece, peer, tmp_path)
+    await install_snapshot(first, wiped := open_replica(tmp_path / "wiped"), tmp_path / "export")
+    await copy_history(replicas[1], wiped, tmp_path / "export")
+    for replica, outcome in itertools.product([*replicas, wiped], outcomes):
+        assert_has_sync(replica.database.history, outcome)
+
+
+async def test_uploads_that_filled_gaps_are_found_in_any_piece(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "MERGED_PIECE_COUNT", 100)
+    replica = open_replica(tmp_path / "ledger")
+    driver, uploads = LedgerDriver(3, replica.machine), {}
+    for sequence in random.Random(0).sample(range(1, 61), 55):
+        uploads[sequence] = driver.apply(driver.create_upload("a", sequence, [])).upload
+        await replica.write_checkpoint()
+        run_maintenance(replica)
+    for sequence in range(1, 62):
+        assert replica.database.history.find_upload("f", "a", sequence) == uploads.get(sequence)
+
+
+@pytest.mark.parametrize("change", ["expiry", "erasure", "deletion", "import"])
+async def test_removal_of_a_large_history_needs_the_space_of_one_piece(tmp_path, monkeypatch, change):
+    monkeypatch.setattr(maintenance, "MAX_PIECE_ROWS", 20)
+    replica, driver, _ = await create_history(path := tmp_path / "ledger", 0)
+    for sequence in range(1, 200, 2):
+        add_syncs(driver, [sequence, sequence + 1])
+        await replica.write_checkpoint()
+        run_maintenance(replica)
+    if change == "expiry":
+        driver.apply(SettingsRecord("f", 1, FederationSettings(upload_retention_s=2, history_retention_s=2)))
+        driver.advance_time(30)
+    elif change == "erasure":
+        erase_client(driver, "a")
+    else:
+        driver.apply(DeletionRecord("f"))
+        if change == "import":
+            driver.apply(create_federation_record(driver, "f", source_id="backup"))
+    await replica.write_checkpoint()
+    store, added_counts = replica.database.history.store, []
+    commit_edit = store._commit_edit
+    store._commit_edit = lambda edit: (
+        added_counts.append(sum(each.row_count for each in edit.added)),
+        commit_edit(edit),
+    )
+    run_maintenance(replica)
+    assert max(added_counts) <= 20
+    assert (count_uploads(path), count_models(path)) == {"expiry": (2, 0), "erasure": (400, 200)}.get(
+        change, (0, 0)
+    )
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_import_under_a_deleted_name_is_replayed_after_a_crash_before_its_checkpoint(tmp_path, is_copy):
+    replica, driver, outcomes = await create_history(path := tmp_path / "ledger", 30)
+    position = driver.cluster.position
+    driver.apply(DeletionRecord("f"))
+    driver.apply(create_federation_record(driver, "f", source_id="backup"))
+    run_maintenance(replica)
+    replica.database.close()
+    replica = Replica(Database(path, 3, is_copy=is_copy))
+    assert_has_sync(replica.database.history, outcomes[0])
+    for index, record in enumerate(driver.log[position:], position + 1):
+        replica.machine.apply(index, record)
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    assert (replica.state.federations["f"].lifecycle.phase, count_uploads(path)) == ("importing", 0)
+
+
+async def test_erased_lineages_from_the_journal_of_a_peer_are_purged(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", 1000)
+    sender, driver, _ = await create_history(tmp_path / "sender", 20)
+    erase_client(driver, "a")
+    await sender.write_checkpoint()
+    await install_snapshot(sender, receiver := open_replica(path := tmp_path / "ledger"), tmp_path / "export")
+    run_maintenance(receiver)
+    await copy_history(sender, receiver, tmp_path / "export")
+    assert not receiver.database.history_maintenance.is_purged()
+    run_maintenance(receiver)
+    assert b"a" not in read_stored_rows(path, MODELS)["client_id"]
+
+
+async def test_journal_of_a_failed_first_checkpoint_is_removed(tmp_path, monkeypatch):
+    replica, driver, _ = await create_history(tmp_path / "ledger", 0)
+    add_syncs(driver, [1])
+    with monkeypatch.context() as patch:
+        patch.setattr("os.fdatasync", Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+        assert not await replica.write_checkpoint()
+    run_maintenance(replica)
+    assert not any((tmp_path / "ledger-history").iterdir())
+
+
+async def test_damage_without_a_repair_stops_no_collection_of_other_uploads(tmp_path):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine, upload_retention_s=2)
+    driver.apply(create_federation_record(driver, "g"))
+    driver.apply(CredentialRecord("g", [CredentialChange("a", 0, "hash")]))
+    driver.apply(SettingsRecord("g", 1, FederationSettings(upload_retention_s=2)))
+    for sequence in range(1, 11):
+        add_syncs(driver, [sequence])
+        driver.apply(driver.create_upload("a", sequence, federation="g"))
+    await replica.write_checkpoint()
+    run_maintenance(replica)
+    (piece,) = replica.database.history.store.view.pieces[driver.federation.federation_id, UPLOADS.name]
+    flip_bit(piece.path, 0)
+    collector = Collector(replica, Mock())
+    driver.advance_time(20)
+    await replica.write_checkpoint()
+    assert collector.delete_expired_keys() == 9
 
 
 async def test_files_of_an_uncommitted_checkpoint_or_seal_are_ignored_and_removed(tmp_path):

@@ -47,6 +47,7 @@ def append_chunks(directory: Path, journal: Journal, chunks: Iterable[Chunk]) ->
     with open(open_descriptor(directory / name, os.O_WRONLY | os.O_CREAT), "wb") as file:
         file.seek(journal.size_bytes)
         file.write(data)
+        file.truncate()  # The rows of a checkpoint that failed may have been erased since.
         file.flush()
         os.fdatasync(file.fileno())
     if not journal.name:

@@ -44,6 +44,8 @@ class HistoryMaintenance:
         """By the name of a piece, the erasures of which it has no row."""
         self._journal_erasures: dict[int, Mapping[bytes, Erasure]] = {}
         """The same for the journal, by federation id. No checkpoint adds a row that is erased already."""
+        self._checked_journal_name = ""
+        """A copy from a peer, which can have such rows, begins a new journal."""
 
     def describe_failure(self) -> str | None:
         """Return what keeps the steps from finishing, if anything does."""
@@ -121,6 +123,8 @@ class HistoryMaintenance:
     def _has_deleted_journal_rows(self, view: View) -> bool:
         if any(not chunk.federation_ids <= view.policies.keys() for chunk in view.chunks):
             return True
+        if self._checked_journal_name != view.manifest.journal.name:
+            self._checked_journal_name, self._journal_erasures = view.manifest.journal.name, {}
         for federation_id, policy in view.policies.items():
             if policy.erasures and self._journal_erasures.get(federation_id) is not policy.erasures:
                 for rows in (chunk.models.rows for chunk in view.chunks):

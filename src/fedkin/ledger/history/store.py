@@ -162,10 +162,13 @@ class HistoryStore:
     def append_update(self, update: HistoryUpdate) -> Iterator[ManifestEdit]:
         """Sync the rows of a checkpoint. The caller holds the write lock, and commits the yielded edit."""
         view, chunk, count = self.view, Chunk(update.uploads, update.models), self._frozen_chunk_count
-        journal = append_chunks(self.directory, view.manifest.journal, [chunk])
-        yield ManifestEdit(
-            manifest := msgspec.structs.replace(view.manifest, journal=journal, position=update.position)
-        )
+        try:
+            journal = append_chunks(self.directory, view.manifest.journal, [chunk])
+            manifest = msgspec.structs.replace(view.manifest, journal=journal, position=update.position)
+            yield ManifestEdit(manifest)
+        except BaseException:
+            self.has_unlisted_files |= not view.manifest.journal.name
+            raise
         chunks = view.chunks[:count] + add_chunk(view.chunks[count:], chunk)
         self.view = _apply_policies(replace(view, chunks=chunks, manifest=manifest), update)
 
@@ -224,9 +227,13 @@ class HistoryStore:
                 if self.view.earlier_history:
                     names.add(self.view.earlier_history.path.name)
                 paths = [path for path in self.directory.glob("*") if path.name not in names]
-            for path in filter(Path.is_file, paths):
-                path.unlink()
-            self.has_unlisted_files = False
+                self.has_unlisted_files = False
+            try:
+                for path in filter(Path.is_file, paths):
+                    path.unlink()
+            except OSError:
+                self.has_unlisted_files = True
+                raise
 
     def _commit_change(self, change: Change, commit_edit: Callable[[ManifestEdit], None]) -> None:
         added, removed = [each.info for each in change.added], [each.info for each in change.removed]

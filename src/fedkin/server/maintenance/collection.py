@@ -6,6 +6,7 @@ It uses only synced state, so that no restart can bring back an upload whose fra
 import asyncio
 import time
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 
 import numpy as np
 import structlog
@@ -34,6 +35,8 @@ _MIN_SWEEP_INTERVAL_S = 5.0
 _FULL_DISK_SWEEP_INTERVAL_S = 30.0
 _SWEPT_KEYS_PER_S = 1000
 """It sets the interval between sweeps, so that their share of the CPU is the same for any number of keys."""
+_KEYS_PER_FEDERATION = 100
+"""The lookups in one federation take a sweep as long as this many keys."""
 
 _logger = structlog.get_logger()
 
@@ -61,7 +64,10 @@ class Collector:
         return needs_space or has_deletion or elapsed_s >= self._sweep_interval_s
 
     def delete_expired_keys(self) -> int:
-        """Delete what has expired since the last call, and return the number of uploads."""
+        """Delete what has expired since the last call, and return the number of uploads.
+
+        A sweep after the repair of a damaged piece finds what it has hidden.
+        """
         previous, self._policies = self._policies, self._history.store.view.policies
         upload_count = 0
         for federation_id, policy in self._policies.items():
@@ -79,7 +85,8 @@ class Collector:
         keys = self._fragments.copy_keys()
         self._tags = {FOUNDING_LAYOUT_TAG, PROFILE_TAG, *np.flatnonzero(np.bincount(get_tags(keys))).tolist()}
         self._fragments.delete_keys(garbage := find_garbage(self._history, keys, attempt_horizon))
-        self._sweep_interval_s = max(_MIN_SWEEP_INTERVAL_S, (len(keys) - len(garbage)) / _SWEPT_KEYS_PER_S)
+        key_count = len(keys) - len(garbage) + _KEYS_PER_FEDERATION * len(self._policies)
+        self._sweep_interval_s = max(_MIN_SWEEP_INTERVAL_S, key_count / _SWEPT_KEYS_PER_S)
 
 
 async def collect_fragments(context: NodeContext, purge: Purge, has_old_segments: Callable[[], bool]) -> None:
@@ -87,16 +94,16 @@ async def collect_fragments(context: NodeContext, purge: Purge, has_old_segments
 
     def run_collection(should_purge: bool) -> bool:
         should_sweep = should_purge or collector.is_sweep_due()
+        has_garbage, is_swept = collector.delete_expired_keys() or should_sweep, True
         try:
-            has_garbage = collector.delete_expired_keys() or should_sweep
             if should_sweep:
                 collector.sweep_keys()
-        except UnavailableError as error:  # A sweep after the history's repair finds what is left.
+        except UnavailableError as error:  # Damage without a repair must not keep expired fragments too.
             _logger.warning("collection_failed", cause=str(error))
-            return False
+            is_swept = False
         if has_garbage or context.fragments.needs_space:
-            return compact_segments(context.fragments, should_purge=should_purge)
-        return True
+            return compact_segments(context.fragments, should_purge=should_purge and is_swept) and is_swept
+        return is_swept
 
     async def delete_garbage(should_purge: bool) -> bool:
         async with lock:
@@ -128,10 +135,12 @@ def _iterate_expired_rows(history: History, earlier: Policy, policy: Policy) -> 
     """Yield pages that include every upload which only `earlier` retains."""
     released_ids = earlier.pinned_ids[~are_members(earlier.pinned_ids, policy.pinned_ids)]
     for start in range(0, len(released_ids), ROWS_PER_PAGE):
-        yield history.find_rows(released_ids[start : start + ROWS_PER_PAGE], policy.name)
+        with suppress(UnavailableError):
+            yield history.find_rows(released_ids[start : start + ROWS_PER_PAGE], policy.name)
     after_id, last_id = earlier.retention.upload_horizon, policy.retention.upload_horizon
-    while after_id < last_id and len(
-        rows := history.list_rows(policy.name, after_id, last_id, ROWS_PER_PAGE)
-    ):
-        yield rows
-        after_id = int(rows["upload_id"][-1]) if len(rows) == ROWS_PER_PAGE else last_id
+    with suppress(UnavailableError):
+        while after_id < last_id and len(
+            rows := history.list_rows(policy.name, after_id, last_id, ROWS_PER_PAGE)
+        ):
+            yield rows
+            after_id = int(rows["upload_id"][-1]) if len(rows) == ROWS_PER_PAGE else last_id
