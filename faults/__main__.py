@@ -132,6 +132,7 @@ def main() -> None:
     default=0,
     help="Clients of a second federation with rollbacks, partitions and first models.",
 )
+@click.option("--access", "has_access_traffic", is_flag=True, help="Also renew and revoke tokens.")
 @_add_traffic_options
 def run_local(
     output_directory: Path,
@@ -147,6 +148,7 @@ def run_local(
     settings: TrafficSettings,
     noisy_client_count: int,
     replaced_client_count: int,
+    has_access_traffic: bool,
 ) -> None:
     """Run seeded faults on one local cluster."""
     if zone_round_trips_ms and not isolate:
@@ -175,6 +177,7 @@ def run_local(
         zone_round_trips_s=[each / 1000 for each in zone_round_trips_ms or ()],
         noisy_client_count=noisy_client_count,
         replaced_client_count=replaced_client_count,
+        has_access_traffic=has_access_traffic,
     )
     _exit_with_report(report)
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from faults.access_traffic import run_access_traffic
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
 from faults.next_release import read_release_offset
@@ -175,6 +176,7 @@ def run_faults(
     zone_round_trips_s: Sequence[float] = (),
     noisy_client_count: int = 0,
     replaced_client_count: int = 0,
+    has_access_traffic: bool = False,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
@@ -246,6 +248,8 @@ def run_faults(
             conditions.enter_context(run_noisy_federation(cluster, noisy_client_count))
         if replaced_client_count:
             conditions.enter_context(run_replaced_federation(cluster, replaced_client_count, settings.seed))
+        if has_access_traffic:
+            conditions.enter_context(run_access_traffic(cluster, settings.seed))
         asyncio.run(run_traffic(injector))
     return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
 

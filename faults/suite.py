@@ -10,7 +10,7 @@ SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
 DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
-STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "overload")
+STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "overload", "access")
 ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]
@@ -46,6 +46,7 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "transfers": create_scenario_run("move")
         | create_scenario_run("restore")
         | create_scenario_run("site-loss", 270),
+        "access": create_fault_run("access", 3, "--access", "--syncs-per-s=20", "--faults=30"),
         "overload": create_fault_run("noisy", 3, "--noisy-clients=1500", "--syncs-per-s=20", "--faults=20"),
     }
 

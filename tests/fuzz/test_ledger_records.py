@@ -195,6 +195,13 @@ def generate_records(driver):
             entry_id=entry_id, time_s=1.0, kind=kind, actor="a", address="", node_index=0, operation="f"
         )
         yield records.AuditRecord(entry, revision, "a")
+    yield change_phase("g", "active")
+    credential = (
+        driver.machine.state.federations["g"].get_credential("a")
+        if "g" in driver.machine.state.federations
+        else None
+    )
+    yield records.RenewalRecord("g", "a", credential.generation if credential else 0, "hash", "renewed", True)
     yield records.TokenRevocationRecord("a")
     yield records.TokenCheckRecord(ARCHIVE_ID, driver.cluster.restore_count, ["a"], ["b"])
 

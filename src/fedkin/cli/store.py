@@ -165,7 +165,7 @@ def run_agent(
         raise click.BadParameter(f"{output_path} must end in .csv or .xlsx", param_hint="--output")
     state_directory = state_directory or credentials_path.with_suffix(".state")
     credentials = load_credentials(credentials_path)
-    with open_state(credentials, state_directory) as (directory, client):
+    with open_state(credentials, state_directory, credentials_path) as (directory, client):
         options = {
             name: value
             for name, value in sorted(click.get_current_context().params.items())

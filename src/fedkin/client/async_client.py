@@ -4,25 +4,25 @@ import asyncio
 import dataclasses
 import operator
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from concurrent.futures import Future
-from contextlib import closing
+from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import Self, TypeVar
 
 from numpy.typing import ArrayLike
 
 from fedkin.client.adapter_fit import ignore_replacement, read_private_parameters
-from fedkin.client.credentials import Credentials, load_credentials
+from fedkin.client.credentials import Credentials, CredentialsFile, load_credentials
 from fedkin.client.fit_call import FitCall
 from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays
-from fedkin.client.sync.following import FollowingTransport
 from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader
+from fedkin.client.sync.renewal import RenewingTransport
 from fedkin.client.sync.state import StateDirectory, track_delivery
 from fedkin.client.sync.uploader import StageCallback, Uploader
 from fedkin.client.validation.dataset import Dataset, Folds, LossCallback, TrainCallback
@@ -41,6 +41,7 @@ class AsyncClient:
 
     A request is retried for `timeout_s` while the cluster is unreachable or refuses it, and for up to
     60 times as long while the cluster works but is overloaded. `keep_alive` is that of `Transport`.
+    If the file `credentials_path` is replaced, the next call uses its credentials.
     """
 
     def __init__(
@@ -50,10 +51,18 @@ class AsyncClient:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         keep_alive: bool = True,
+        credentials_path: str | os.PathLike[str] | None = None,
     ) -> None:
         self.credentials = credentials
-        self.transport = FollowingTransport(
-            credentials, Path(state_directory), timeout_s=timeout_s, keep_alive=keep_alive
+        self._credentials_file = file = (
+            None if credentials_path is None else CredentialsFile(credentials_path)
+        )
+        self.transport = RenewingTransport(
+            credentials,
+            Path(state_directory),
+            file.path if file else None,
+            timeout_s=timeout_s,
+            keep_alive=keep_alive,
         )
         self.directory = StateDirectory(Path(state_directory), credentials.federation, credentials.client_id)
         self._reader = ClusterReader(credentials, self.transport, self.directory)
@@ -68,7 +77,7 @@ class AsyncClient:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> Self:
-        return cls(load_credentials(path), state_directory, timeout_s=timeout_s)
+        return cls(load_credentials(path), state_directory, timeout_s=timeout_s, credentials_path=path)
 
     async def get_model(self, version: int | None = None) -> Model:
         """Return the current cloud model, after completing an upload whose outcome is unknown.
@@ -76,12 +85,12 @@ class AsyncClient:
         Without a quorum the model may be stale, but is never below a version returned before. With
         `version`, it is that version, or `ExpiredError` is raised if one of its inputs is not retained.
         """
-        async with self.directory.lock(self._get_lock_timeout_s()):
+        async with self._lock_directory():
             return await (self._read_model() if version is None else self._reader.read_version(version))
 
     async def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
         """`get_model` for adapters. No upload of another process comes between the model and its files."""
-        async with self.directory.lock(self._get_lock_timeout_s()):
+        async with self._lock_directory():
             model = await self._read_model()
             return model, await self.directory.run_write(lambda: read_files(model))
 
@@ -166,7 +175,7 @@ class AsyncClient:
         base_version = None if base_version is None else operator.index(base_version)
         is_locked = False
         try:
-            async with self.directory.lock(self._get_lock_timeout_s()):
+            async with self._lock_directory():
                 is_locked = True
                 await self.directory.wait_for_delivery(delivery)
                 receipt, model = await self._uploader.submit_upload(
@@ -187,10 +196,12 @@ class AsyncClient:
 
     async def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
+        await self._apply_replaced_file()
         return (await self._reader.fetch_model_info(version)).lineage
 
     async def get_status(self) -> ClientStatus:
         """Return this client's highest sequence and version in the cluster."""
+        await self._apply_replaced_file()
         return await self._reader.fetch_status()
 
     async def close(self) -> None:
@@ -201,6 +212,23 @@ class AsyncClient:
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
+
+    @asynccontextmanager
+    async def _lock_directory(self) -> AsyncIterator[None]:
+        """Credentials change only between two calls, since each call checks them against the directory."""
+        async with self.directory.lock(self._get_lock_timeout_s()):
+            if (file := self._credentials_file) and file.has_changed():
+                credentials = file.load_replacement(self.credentials)
+                if credentials != self.credentials:
+                    self.transport.set_credentials(credentials)
+                    self._reader.set_issued_token(credentials.token)
+                    self.credentials = credentials
+            yield
+
+    async def _apply_replaced_file(self) -> None:
+        if self._credentials_file and self._credentials_file.has_changed():
+            async with self._lock_directory():
+                pass
 
     async def _read_model(self) -> Model:
         if self.directory.state.pending_digest is not None or not self._reader.is_reconciled:

@@ -35,9 +35,15 @@ class Client:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         keep_alive: bool = True,
+        credentials_path: str | os.PathLike[str] | None = None,
     ) -> None:
-        self.credentials = credentials
-        self._client = AsyncClient(credentials, state_directory, timeout_s=timeout_s, keep_alive=keep_alive)
+        self._client = AsyncClient(
+            credentials,
+            state_directory,
+            timeout_s=timeout_s,
+            keep_alive=keep_alive,
+            credentials_path=credentials_path,
+        )
         self.transport, self.directory = self._client.transport, self._client.directory
         weakref.finalize(self, _close_abandoned_client, self._client, get_background_loop()).atexit = False
 
@@ -49,7 +55,11 @@ class Client:
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> Self:
-        return cls(load_credentials(path), state_directory, timeout_s=timeout_s)
+        return cls(load_credentials(path), state_directory, timeout_s=timeout_s, credentials_path=path)
+
+    @property
+    def credentials(self) -> Credentials:
+        return self._client.credentials
 
     def get_model(self, version: int | None = None) -> Model:
         """Return the current cloud model, or a retained `version`. Version 0 holds the initial parameters."""

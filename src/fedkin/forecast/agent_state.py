@@ -63,7 +63,9 @@ def lock_agent(state_directory: Path) -> closing[FileLock]:
 
 
 @contextmanager
-def open_state(credentials: Credentials, root: Path) -> Iterator[tuple[Path, Client | FedkinError]]:
+def open_state(
+    credentials: Credentials, root: Path, credentials_path: Path | None = None
+) -> Iterator[tuple[Path, Client | FedkinError]]:
     """Lock `root`, and yield the federation's state directory and its client, or why there is no client.
 
     `root` holds the state of the first federation that used it. Each later one gets a subdirectory.
@@ -73,12 +75,16 @@ def open_state(credentials: Credentials, root: Path) -> Iterator[tuple[Path, Cli
         client: Client | FedkinError
         try:
             try:
-                client = stack.enter_context(Client(credentials, directory))
+                client = stack.enter_context(
+                    Client(credentials, directory, credentials_path=credentials_path)
+                )
             except ForeignStateError as error:
                 if error.federation == credentials.federation:
                     raise
                 directory = root / f"federation-{credentials.federation}"
-                client = stack.enter_context(Client(credentials, directory))
+                client = stack.enter_context(
+                    Client(credentials, directory, credentials_path=credentials_path)
+                )
         except ForeignStateError:
             raise  # These are another store's credentials.
         except FedkinError as error:

@@ -30,6 +30,8 @@ class Chain(msgspec.Struct, array_like=True):
     origin_id: str = ""
     """In the keys of the records. Unlike that of the federation, it is set for release 0.2.0 too."""
     backup: BackupProgress | None = None
+    renewal_clock_s: float = 0.0
+    """The ledger time until which the records of renewals have used up their rate."""
 
 
 class ClusterArchive(msgspec.Struct, array_like=True):
@@ -46,3 +48,5 @@ class ClusterArchive(msgspec.Struct, array_like=True):
     """The position and `last_upload_id` at a start of all nodes that did not wait for the archive."""
     final_records: list[ControlRecord] = []
     """The unconfirmed records of chains that have ended, in the order in which they must be written."""
+    deferred_renewal_names: list[str] = []
+    """The federations with renewed tokens that wait for a later record."""

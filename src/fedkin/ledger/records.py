@@ -445,6 +445,19 @@ class TokenCheckRecord(_Record, frozen=True):
     unrevoked_hashes: list[str]
 
 
+class RenewalRecord(_Record, frozen=True):
+    """A client replaces its own token."""
+
+    federation: str
+    client_id: str
+    credential_generation: int
+    expected_token_hash: str
+    token_hash: str
+    replaces_issued_token: bool
+    """Whether the old token is an operator's, which a late copy of its rotation must not bring back."""
+    history: HistoryKey | None = None
+
+
 class AuditRecord(_Record, frozen=True):
     """Adds an entry to the audit log, or replaces a lower `revision` of it."""
 
@@ -515,6 +528,7 @@ Record: TypeAlias = (
     | ChainConflictRecord
     | ManifestRecord
     | AuditRecord
+    | RenewalRecord
     | TokenRecord
     | TokenRevocationRecord
     | TokenCheckRecord

@@ -39,6 +39,7 @@ from fedkin.ledger.records import (
     PhaseRecord,
     ProgressRecord,
     Record,
+    RenewalRecord,
     RollbackRecord,
     RoundRecord,
     SettingsRecord,
@@ -59,6 +60,7 @@ from fedkin.ledger.rules import (
     lifecycle,
     nodes,
     replacement,
+    renewals,
     rounds,
     tokens,
     uploads,
@@ -181,6 +183,8 @@ class StateMachine:
                 return Outcome(archive.apply_claim(state, changes, record))
             case ChainConfirmationRecord():
                 return Outcome(archive.apply_confirmation(state, changes, record))
+            case RenewalRecord():
+                return Outcome(renewals.apply_renewal(state, changes, record))
             case AuditRecord():
                 changed_ids = state.audit_log.add_entry(record.entry, record.revision, record.scope)
                 changes.audit_entry_ids.update(changed_ids)

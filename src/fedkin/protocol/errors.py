@@ -62,6 +62,12 @@ class AuthenticationError(FedkinError):
     http_status = 401
 
 
+class TokenExpiredError(AuthenticationError):
+    """The client's token is older than `token_lifetime_s`. It permits only its own renewal."""
+
+    code = "token_expired"
+
+
 class PermissionDeniedError(FedkinError):
     """The token is valid, but its role or its federation does not permit the request."""
 

@@ -59,6 +59,8 @@ class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The federation's weight when federations compete for a node's time, memory or disk."""
     max_storage_bytes: Annotated[int, Meta(ge=0, le=2**62)] | None = None
     """Uploads are refused while the retained ones, each counted once, would exceed this size."""
+    token_lifetime_s: Annotated[float, Meta(ge=1, le=1e10)] | None = None
+    """Clients renew their tokens at the first use and at half this age. An older one can only be renewed."""
 
 
 class FederationInfo(Struct, frozen=True):

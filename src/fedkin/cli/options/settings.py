@@ -36,6 +36,10 @@ def parse_lifetime(context: click.Context, option: click.Parameter, text: str | 
     return 0.0 if text == "never" else lifetime_s
 
 
+def _parse_token_lifetime(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+    return _NO_LIMIT if text == "none" else parse_duration(context, option, text)
+
+
 def _parse_size(context: click.Context, option: click.Parameter, text: str | None) -> float | None:
     if text is None:
         return None
@@ -117,6 +121,13 @@ def pass_settings(callback: Callable[..., None]) -> Callable[..., None]:
         metavar="SIZE",
         callback=_parse_size,
         help="Limit on the size of the retained uploads, such as 50GB. 'none' removes it.",
+    )
+    @click.option(
+        "--token-lifetime",
+        "token_lifetime_s",
+        metavar="DURATION",
+        callback=_parse_token_lifetime,
+        help="Let clients renew their own tokens, and refuse older ones, such as 30d. 'none' ends that.",
     )
     @functools.wraps(callback)
     def call_with_settings(admin: AdminClient, **arguments: Any) -> None:

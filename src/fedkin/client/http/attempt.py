@@ -48,6 +48,8 @@ class Request:
     """The path at which `GET` with `Range` continues an interrupted response."""
     is_resumable: bool = False
     """Whether an interrupted body is continued."""
+    token: str | None = field(default=None, repr=False)
+    """It is sent instead of the transport's."""
 
     @property
     def size_bytes(self) -> int:

@@ -32,6 +32,11 @@ def decode_json(body: bytes | bytearray | str, message_type: type[T]) -> T:
         raise UnavailableError(f"response is malformed: {error}") from error
 
 
+def check_token(token: str) -> None:
+    if not (token and token.isascii() and token.isprintable()):
+        raise ConfigurationError("token is empty or has characters other than printable ASCII")
+
+
 class Transport:
     """Sends requests with failover, backoff and hedging. Holds no socket while idle.
 
@@ -60,8 +65,7 @@ class Transport:
     ) -> None:
         if not endpoints:
             raise ConfigurationError("endpoints is empty")
-        if not (token and token.isascii() and token.isprintable()):
-            raise ConfigurationError("token is empty or has characters other than printable ASCII")
+        check_token(token)
         if not 0 < timeout_s <= math.inf:
             raise ConfigurationError(f"timeout_s is {timeout_s}, expected a positive number")
         self._seed = seed
@@ -128,7 +132,14 @@ class Transport:
         endpoints = self._endpoints[offset:] + self._endpoints[:offset]
         timeout_s = timeout_s or self.timeout_s
         call = Call(
-            pool, endpoints, self._token, request, parse_response, timeout_s, self._on_outage, self.link
+            pool,
+            endpoints,
+            request.token or self._token,
+            request,
+            parse_response,
+            timeout_s,
+            self._on_outage,
+            self.link,
         )
         self._calls.append(call)
         try:

@@ -12,17 +12,19 @@ from msgspec.structs import replace
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.endpoints import normalize_url, uses_tls
 from fedkin.client.http.threads import submit_work
-from fedkin.client.http.transport import Request, Response, Transport, decode_json
+from fedkin.client.http.transport import Request, Response, Transport, check_token, decode_json
 from fedkin.protocol.errors import (
     AuthenticationError,
     ConfigurationError,
     FederationMovedError,
     FedkinError,
     ModelPendingError,
+    TokenExpiredError,
     UnavailableError,
 )
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import MAX_NODE_COUNT, ClientStatus, Location
+from fedkin.protocol.renewal import TokenStatus
 from fedkin.protocol.schema import compute_digest
 
 T = TypeVar("T")
@@ -111,11 +113,17 @@ class FollowingTransport(Transport):
                 await asyncio.sleep(redirect_count * _REDIRECT_BACKOFF_S)
                 continue
             except FedkinError as error:
+                if isinstance(error, TokenExpiredError):
+                    raise
                 is_unserved = isinstance(error, AuthenticationError) or (
                     error.is_retryable and not isinstance(error, ModelPendingError)
                 )
                 has_left = learned is self._learned and not self._is_configured_cluster(learned)
-                if is_unserved and has_left and await self._probe_configured_cluster(timeout_s):
+                if (
+                    is_unserved
+                    and has_left
+                    and await self._probe_configured_cluster(request.token, timeout_s)
+                ):
                     await self._use_endpoints(self._configured)
                     continue
                 # The location may have been mistyped, or the move cancelled. The old cluster knows.
@@ -130,6 +138,15 @@ class FollowingTransport(Transport):
                 await self._use_endpoints(replace(learned, endpoints=endpoints, fallback=None))
             return result
         raise UnavailableError(f"the request was redirected {MAX_REDIRECT_COUNT} times")
+
+    def set_credentials(self, credentials: Credentials) -> None:
+        """Use other credentials of the same client. Invalid ones raise, and change nothing."""
+        check_token(credentials.token)
+        configured = _get_configured_endpoints(credentials)
+        if configured.credentials_digest != self._configured.credentials_digest:
+            self.set_endpoints(configured.endpoints, configured.ca_certificate)
+            self._configured = self._learned = configured
+        self._credentials, self._token = credentials, credentials.token
 
     async def accept_any_node_count(self) -> None:
         """Learn every node from now on. A restored federation can be in a larger cluster."""
@@ -150,19 +167,22 @@ class FollowingTransport(Transport):
         has_common_endpoint = not set(learned.endpoints).isdisjoint(configured.endpoints)
         return learned.ca_certificate == configured.ca_certificate and has_common_endpoint
 
-    async def _probe_configured_cluster(self, timeout_s: float | None) -> bool:
+    async def _probe_configured_cluster(self, tokens: str | None, timeout_s: float | None) -> bool:
         """Whether the credentials' endpoints serve the client again, as after a move back that it missed."""
-        credentials = self._credentials
+        credentials, token = self._credentials, tokens or self._token
         transport = Transport(
             self._configured.endpoints,
-            credentials.token,
+            token,
             credentials.ca_certificate,
             timeout_s=min(timeout_s or self.timeout_s, _PROBE_TIMEOUT_S),
             keep_alive=False,
         )
-        request = Request("GET", f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}")
+        path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
+        path, reply_type = (f"{path}/token", TokenStatus) if tokens else (path, ClientStatus)
         try:
-            await transport.send(request, lambda response: decode_json(response.body, ClientStatus))
+            await transport.send(Request("GET", path), lambda each: decode_json(each.body, reply_type))
+        except TokenExpiredError:
+            return True
         except FedkinError:
             return False
         return True

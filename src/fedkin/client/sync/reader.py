@@ -56,6 +56,10 @@ class ClusterReader:
         # On a slow link, a new process continues like the one that last wrote the files, without a status.
         self._is_reconciled = transport.link.is_slow and directory.state.token_digest == self._token_digest
 
+    def set_issued_token(self, token: str) -> None:
+        """The next call checks that the new credentials belong to this directory's federation."""
+        self._token_digest, self._is_reconciled = compute_digest(token.encode())[:32], False
+
     @property
     def is_reconciled(self) -> bool:
         return self._is_reconciled and self.directory.is_confirmed and bool(self.directory.state.tensors)

@@ -6,7 +6,7 @@ from fedkin.ledger.records import (
     IncarnationRecord,
     ProgressRecord,
 )
-from fedkin.ledger.rules import lifecycle, retention
+from fedkin.ledger.rules import lifecycle, renewals, retention
 from fedkin.ledger.state import (
     LedgerState,
     NodeState,
@@ -47,6 +47,7 @@ def apply_progress(
             del cluster.initial_chunks[attempt_id]
     changes.federation_names.update(retention.advance_expiry(state, format_version))
     lifecycle.end_expired_pauses(state, changes)
+    renewals.archive_deferred_renewals(state, changes)
     if record.node_index not in cluster.copied_node_indexes:
         cluster.copied_node_indexes = []
     return Verdict.APPLIED

@@ -26,6 +26,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.pacing import RETRY_DELAY_HEADER
+from fedkin.protocol.renewal import RENEWAL_HEADER
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.archive_routes import ArchiveRoutes
@@ -39,6 +40,7 @@ from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.replacement_routes import ReplacementRoutes
+from fedkin.server.http.renewal_routes import RenewalRoutes
 from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
@@ -92,6 +94,7 @@ class Application:
                 TransferRoutes(node),
                 ArchiveRoutes(node),
                 TokenRoutes(node),
+                RenewalRoutes(node, self.admission),
                 self._guard,
                 monitoring_routes,
                 self._dashboard,
@@ -155,6 +158,8 @@ class Application:
                 await self._authorize(request)
                 tokenless.remove_request(request)
                 response = await handler(request)
+                if request.caller.is_renewal_due:
+                    response.headers.append((RENEWAL_HEADER, "true"))
         except FedkinError as error:
             return self._report_error(request, operation, drop_traceback(error))
         except Exception:
@@ -225,7 +230,7 @@ class Application:
         metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
         if isinstance(error, OverloadedError | RateLimitedError | StorageLimitError):
             self._node.usage.record_refusals(request.federation.name, 1)
-        elif isinstance(error, AuthenticationError | PermissionDeniedError):
+        elif error.code in (AuthenticationError.code, PermissionDeniedError.code):
             self._guard.count_refusal(request, operation, error)
         if self._error_log_times_s.get(error.code) != (time_s := int(time.monotonic())):
             self._error_log_times_s[error.code] = time_s

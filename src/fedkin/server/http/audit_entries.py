@@ -24,7 +24,9 @@ _OMITTED_FIELDS = {
 
 
 def classify_route(route: Route) -> EntryKind | None:
-    """Return None for a route that changes nothing and returns no parameters."""
+    """Return None for a route that changes nothing and returns no parameters, or is a client's."""
+    if route.access == "client_renewal":
+        return None
     if route.method == "GET":
         return "download" if route.response_type in (bytes, MSGPACK_TYPE) else None
     return "download" if "/export" in route.path else "change"

@@ -18,7 +18,7 @@ from fedkin.server.http.exchange import Request, Response, create_json_response
 from fedkin.server.http.routing import Handler, Route, route
 from fedkin.server.node import Node
 from fedkin.server.operations.audit_log import AuditWriter, OpenEntry
-from fedkin.server.state.authentication import find_admin_caller
+from fedkin.server.state.authentication import authenticate_renewal, find_admin_caller
 from fedkin.server.state.principals import Principal, authenticate_principal, is_principal_token
 
 
@@ -34,9 +34,11 @@ class Guard:
         return create_json_response(page)
 
     def is_responsible(self, request: Request, route: Route) -> bool:
-        """Otherwise the request needs a client's token."""
+        """Otherwise the request needs a client's one valid token."""
         return route.access != "client" and (
-            not route.admits_client or is_principal_token(self._node.config, request.token)
+            not route.admits_client
+            or route.access == "client_renewal"
+            or is_principal_token(self._node.config, request.token)
         )
 
     async def authorize_request(self, request: Request, route: Route) -> None:
@@ -47,6 +49,11 @@ class Guard:
         node = self._node
         if route.admits_client and not node.is_serving and request.has_preference("failover"):
             raise UploadRefusedError(f"node {node.config.node_index} has no quorum or is catching up")
+        if route.access == "client_renewal":
+            names = request.get_name("federation"), request.get_name("client_id")
+            request.caller = await authenticate_renewal(node.context, *names, request.token)
+            request.is_authorized = True
+            return
         allows_stale = route.role == "viewer" and not node.is_serving
         principal = await authenticate_principal(node.context, request.token, allows_stale=allows_stale)
         check_permission(principal, route, request.parameters.get("federation"))

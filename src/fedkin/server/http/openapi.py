@@ -114,7 +114,7 @@ def _describe_security(route: Route) -> list[dict[str, list[str]]]:
     """`adminToken` is the admin token or a named one. It lists the least role, and `cluster` if a token of
     one federation is refused."""
     schemes: list[dict[str, list[str]]] = [{"clientToken": []}] if route.admits_client else []
-    if route.access not in ("public", "client"):
+    if route.access not in ("public", "client", "client_renewal"):
         schemes.append({"adminToken": [route.role, *([] if route.admits_federation_token else ["cluster"])]})
     return schemes
 

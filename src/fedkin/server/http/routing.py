@@ -10,8 +10,20 @@ from fedkin.protocol.errors import InvalidRequestError, NotFoundError
 from fedkin.protocol.tokens import ROLES, Role
 from fedkin.server.http.exchange import Request, Response
 
-Access = Literal["public", "client", "client_or_viewer", "client_or_owner", "client_or_admin", Role, "admin"]
-"""The least role that a route needs. `admin` is an owner of the whole cluster, as the admin token is."""
+Access = Literal[
+    "public",
+    "client",
+    "client_renewal",
+    "client_or_viewer",
+    "client_or_owner",
+    "client_or_admin",
+    Role,
+    "admin",
+]
+"""The least role that a route needs. `admin` is an owner of the whole cluster, as the admin token is.
+
+`client_renewal` admits only a client, but also with an expired token or with several.
+"""
 Handler = Callable[[Request], Awaitable[Response]]
 PATH_PARAMETER_PATTERN = re.compile(r"\{(\w+)\}")
 

@@ -5,12 +5,20 @@ import time
 from dataclasses import dataclass, replace
 
 from fedkin.ledger.state import Client
-from fedkin.protocol.errors import AuthenticationError, NotFoundError, UnavailableError, UploadRefusedError
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    NotFoundError,
+    TokenExpiredError,
+    UnavailableError,
+    UploadRefusedError,
+)
 from fedkin.protocol.names import hash_token, validate_name
+from fedkin.protocol.renewal import MAX_PRESENTED_TOKEN_COUNT, get_token_time_ms
 from fedkin.protocol.schema import Schema
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.state.phases import check_active, check_not_moved, check_not_restoring
+from fedkin.server.state.phases import check_active, check_not_moved, check_not_restoring, get_time_ms
 
 
 @dataclass(frozen=True)
@@ -30,6 +38,7 @@ class Caller:
     """None for the administrator."""
     base_version: int = 0
     """The version that an upload was trained from."""
+    is_renewal_due: bool = False
 
 
 def try_authenticate(context: NodeContext, federation: str, client_id: str, token: str) -> Caller | None:
@@ -53,6 +62,27 @@ async def authenticate(context: NodeContext, federation: str, client_id: str, to
     caller = _find_caller(context, federation, client_id, token)
     check_active(context.state.federations[federation])
     return replace(caller, waited_s=time.monotonic() - started_at)
+
+
+async def authenticate_renewal(context: NodeContext, name: str, client_id: str, header: str) -> Caller:
+    """Accept any of the tokens in `header`, even if it has expired, linearizably."""
+    tokens = split_tokens(header)
+    context.check_serving()
+    await context.ledger.wait_until_current()
+    federation = context.state.federations.get(name)
+    token_hash = federation.get_credential(client_id).token_hash if federation else None
+    matches = [each for each in tokens if hmac.compare_digest(hash_token(each), token_hash or "")]
+    caller = _find_caller(context, name, client_id, (matches or tokens)[0], allows_expired=True)
+    check_active(context.state.federations[name])
+    return caller
+
+
+def split_tokens(header: str) -> list[str]:
+    if len(tokens := header.split() or [header]) > MAX_PRESENTED_TOKEN_COUNT:
+        raise InvalidRequestError(
+            f"Authorization has {len(tokens)} tokens; the limit is {MAX_PRESENTED_TOKEN_COUNT}"
+        )
+    return tokens
 
 
 async def find_admin_caller(context: NodeContext, name: str, client_id: str) -> Caller:
@@ -83,12 +113,15 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
     if caller.credential_generation is not None and runtime.federation.lifecycle.phase == "moved":
         raise UnavailableError(f"federation {caller.federation!r} has moved during the request")
     client = runtime.federation.clients[caller.client_id]
-    if caller.credential_generation not in (None, client.credential_generation):
-        raise AuthenticationError(f"the token of client {caller.client_id!r} was rotated or revoked")
+    is_replaced = caller.token_hash not in (None, client.token_hash)
+    if is_replaced or caller.credential_generation not in (None, client.credential_generation):
+        raise AuthenticationError(f"the token of client {caller.client_id!r} was rotated, renewed or revoked")
     return runtime, client
 
 
-def _find_caller(context: NodeContext, federation: str, client_id: str, token: str) -> Caller:
+def _find_caller(
+    context: NodeContext, federation: str, client_id: str, token: str, *, allows_expired: bool = False
+) -> Caller:
     check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None
@@ -96,13 +129,27 @@ def _find_caller(context: NodeContext, federation: str, client_id: str, token: s
         check_not_restoring(context.state, federation, context.config.replaces_cluster)
         raise AuthenticationError(
             f"the token is not valid for client {client_id!r} of federation {federation!r}: "
-            "it is wrong or revoked, the client is not enrolled, or the federation was deleted"
+            "it is wrong, replaced or revoked, the client is not enrolled, or the federation was deleted"
         )
-    return _create_caller(runtime, client_id, client.credential_generation, client.token_hash)
+    is_renewal_due = False
+    if lifetime_s := runtime.federation.settings.token_lifetime_s:
+        time_ms = get_token_time_ms(token)
+        age_s = (get_time_ms() - (client.credential_time_ms if time_ms is None else time_ms)) / 1000
+        if age_s >= lifetime_s and not allows_expired:
+            raise TokenExpiredError(
+                f"the token of client {client_id!r} is older than token_lifetime_s, {lifetime_s:g}: renew it "
+                "with PUT /token, as the client library does"
+            )
+        is_renewal_due = time_ms is None or age_s >= lifetime_s / 2
+    return _create_caller(runtime, client_id, client.credential_generation, client.token_hash, is_renewal_due)
 
 
 def _create_caller(
-    runtime: FederationRuntime, client_id: str, generation: int | None, token_hash: str | None
+    runtime: FederationRuntime,
+    client_id: str,
+    generation: int | None,
+    token_hash: str | None,
+    is_renewal_due: bool = False,
 ) -> Caller:
     federation = runtime.federation
     return Caller(
@@ -112,4 +159,5 @@ def _create_caller(
         generation,
         federation.lifecycle.import_position,
         token_hash=token_hash,
+        is_renewal_due=is_renewal_due,
     )
