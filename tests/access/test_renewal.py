@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedkin import AuthenticationError, Client, ConfigurationError, OutcomeUnknownError
 from fedkin.client import transfer
-from fedkin.client.credentials import save_credentials
+from fedkin.client.credentials import load_credentials, save_credentials
 from fedkin.client.http.transport import Transport
 from fedkin.client.sync.token_file import TokenFile
 from fedkin.cluster.local.node_process import wait_until
@@ -179,6 +179,23 @@ def test_renewal_does_not_obstruct_a_revocation_and_a_running_client_reads_its_n
             client.get_status()
         save_credentials(admin.rotate_client(name, "store"), store.path)
         assert client.sync(create_parameters(2, size=4)).version > 1
+
+
+def test_rotation_of_a_list_enrolls_and_readmits_no_client(cluster, tmp_path):
+    name, directory = Store(cluster, tmp_path).federation, tmp_path / "files"
+    cluster.admin.enroll_clients(name, ["second", "closed"])
+    cluster.admin.revoke_client(name, "closed")
+    (list_path := tmp_path / "stores.csv").write_text("client_id\nstore\nsecond\nclosed\n")
+    arguments = "client", "rotate", name, "--list", list_path, "--output-directory", directory
+    before = cluster.admin.list_clients(name)
+    assert "mistyped" in run_command(cluster, *arguments, "mistyped", exit_code=1)
+    assert cluster.admin.list_clients(name) == before
+    assert "Left revoked" in run_command(cluster, *arguments)
+    expected = {path.stem: hash_token(load_credentials(path).token) for path in directory.iterdir()}
+    assert {each.client_id: each.token_hash for each in cluster.admin.list_clients(name)} == {
+        **expected,
+        "closed": None,
+    }
 
 
 def test_replaced_file_of_another_federation_of_the_same_name_is_refused(cluster, tmp_path):

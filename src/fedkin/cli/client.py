@@ -28,7 +28,7 @@ from fedkin.client.admin.enrollment import (
     rotate_into_directory,
 )
 from fedkin.client.credentials import Credentials
-from fedkin.protocol.errors import ConfigurationError, FedkinError
+from fedkin.protocol.errors import ConfigurationError, FedkinError, NotFoundError
 from fedkin.protocol.names import generate_token
 
 CredentialsFactory = Callable[[str], Credentials]
@@ -149,28 +149,56 @@ def _move_clients(admin: AdminClient, federation: str, client_ids: list[str], pa
 
 @command.command("rotate")
 @click.argument("federation")
-@click.argument("client_id")
+@pass_client_ids
 @pass_admin_client
 @_pass_credentials_factory
-def rotate_client(
+def rotate_clients(
     admin: AdminClient,
     federation: str,
     generate_credentials: CredentialsFactory,
-    client_id: str,
+    client_ids: list[str],
     output_directory: Path,
 ) -> None:
-    """Replace a client's token on every node, or readmit a revoked client. Its models are kept."""
-    admin.get_client_status(federation, client_id)  # A mistyped id must not enroll a new client.
-    old, new = load_existing_file(output_directory, federation, client_id), generate_credentials(client_id)
-    path = rotate_into_directory(admin, new, output_directory)
-    click.echo(f"Wrote {path}; the previous token of {client_id} is invalid")
-    if old and (old.endpoints, old.ca_certificate) != (new.endpoints, new.ca_certificate):
+    """Replace clients' tokens on every node. Their models are kept.
+
+    A revoked client is readmitted if it is the only one, and otherwise stays revoked.
+    """
+    if not client_ids:
+        raise click.UsageError("give CLIENT_IDS or --list")
+    if len(client_ids) == 1:
+        admin.get_client_status(federation, client_ids[0])  # A mistyped id must not enroll a new client.
+    else:
+        client_ids = _select_valid_ids(admin, federation, client_ids)
+    old = [load_existing_file(output_directory, federation, each) for each in client_ids]
+    new = list(map(generate_credentials, client_ids))
+    rotate_into_directory(admin, federation, new, output_directory)
+    if len(new) == 1:
+        (client_id,) = client_ids
+        click.echo(f"Wrote {output_directory / client_id}.toml; the previous token of {client_id} is invalid")
+    else:
+        click.echo(f"Rotated {describe_client_ids(client_ids)}; credentials are in {output_directory}")
+    if rerouted := [
+        each
+        for each, item in zip(old, new, strict=True)
+        if each and (each.endpoints, each.ca_certificate) != (item.endpoints, item.ca_certificate)
+    ]:
         click.echo(
-            f"Warning: the previous file named {', '.join(old.endpoints)}"
-            f"{' and another CA' * (old.ca_certificate != new.ca_certificate)}. If {client_id} needs that, "
-            "rotate again with the --endpoint, --ca-file or --system-ca of its enrollment.",
+            f"Warning: the previous file named {', '.join(rerouted[0].endpoints)}"
+            f"{' and another CA' * (rerouted[0].ca_certificate != new[0].ca_certificate)}. If "
+            f"{describe_client_ids([each.client_id for each in rerouted])} needs that, rotate again with the "
+            "--endpoint, --ca-file or --system-ca of its enrollment.",
             err=True,
         )
+
+
+def _select_valid_ids(admin: AdminClient, federation: str, client_ids: list[str]) -> list[str]:
+    """A list of the fleet may still have closed stores."""
+    token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
+    if unknown_ids := [each for each in client_ids if each not in token_hashes]:
+        raise NotFoundError(f"nothing was rotated, since {describe_client_ids(unknown_ids)} is not enrolled")
+    if revoked_ids := [each for each in client_ids if not token_hashes[each]]:
+        click.echo(f"Left revoked (a rotation of one client readmits it): {describe_client_ids(revoked_ids)}")
+    return [each for each in client_ids if token_hashes[each]]
 
 
 @command.command("revoke")

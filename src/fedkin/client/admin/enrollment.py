@@ -13,7 +13,8 @@ from pathlib import Path
 import msgspec
 
 from fedkin.client.admin.client import AdminClient
-from fedkin.client.credentials import Credentials, encode_credentials, load_credentials, save_credentials
+from fedkin.client.credentials import Credentials, encode_credentials, load_credentials
+from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.errors import ConfigurationError, FedkinError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import follow_link, sync_directory
@@ -77,23 +78,32 @@ def enroll_into_directory(
     return report
 
 
-def rotate_into_directory(admin: AdminClient, credentials: Credentials, output_directory: Path) -> Path:
-    """Make `credentials` the client's only valid ones. The old file stays until they are."""
-    load_existing_file(output_directory, credentials.federation, credentials.client_id)
-    path = _get_path(output_directory, credentials.client_id)
-    target_path = follow_link(path)
-    pending_path = target_path.with_name(f"{target_path.name}.new")
-    save_credentials(credentials, pending_path)
+def rotate_into_directory(
+    admin: AdminClient, federation: str, credentials: Sequence[Credentials], output_directory: Path
+) -> None:
+    """Make `credentials` their clients' only valid ones. The old files stay until they are."""
+    target_paths = [follow_link(_get_path(output_directory, each.client_id)) for each in credentials]
+    pending_paths = [path.with_name(f"{path.name}.new") for path in target_paths]
+    directories = {path.parent for path in target_paths}
+    for item, path in zip(credentials, pending_paths, strict=True):
+        path.unlink(missing_ok=True)
+        _create_file(item, path)
+    for directory in directories:
+        sync_directory(directory)
     try:
-        admin.register_credentials(credentials.federation, [credentials], replace=True, should_wait=False)
+        admin.register_credentials(federation, credentials, replace=True, should_wait=False)
     except FedkinError as error:
-        if error.is_retryable:
-            error.args = (f"{error}. The token in {pending_path} may be the valid one: repeat the rotation",)
+        if error.is_retryable or len(credentials) > MAX_CREDENTIAL_COUNT:
+            others = " or its siblings" * (len(credentials) > 1)
+            error.args = (
+                f"{error}. The token in {pending_paths[0]}{others} may be the valid one: repeat the rotation",
+            )
         raise
-    os.replace(pending_path, target_path)
-    sync_directory(target_path.parent)
-    admin.wait_for_changes(credentials.federation)
-    return path
+    for pending_path, target_path in zip(pending_paths, target_paths, strict=True):
+        os.replace(pending_path, target_path)
+    for directory in directories:
+        sync_directory(directory)
+    admin.wait_for_changes(federation)
 
 
 def lock_directory(output_directory: Path) -> contextlib.closing[FileLock]:
@@ -110,15 +120,18 @@ def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) ->
     shutil.rmtree(staging_directory, ignore_errors=True)
     staging_directory.mkdir(mode=0o700)
     for item in credentials:
-        path = _get_path(staging_directory, item.client_id)
-        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            file.write(encode_credentials(item))
-            file.flush()
-            os.fsync(file.fileno())  # Unlike `os.sync`, it reports a failed write.
+        _create_file(item, _get_path(staging_directory, item.client_id))
     for path in staging_directory.iterdir():
         path.rename(output_directory / path.name)
     staging_directory.rmdir()
     sync_directory(output_directory)
+
+
+def _create_file(credentials: Credentials, path: Path) -> None:
+    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(encode_credentials(credentials))
+        file.flush()
+        os.fsync(file.fileno())  # Unlike `os.sync`, it reports a failed write.
 
 
 def _get_path(output_directory: Path, client_id: str) -> Path:

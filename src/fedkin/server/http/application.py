@@ -39,8 +39,8 @@ from fedkin.server.http.io_thread import Connection, IoThread
 from fedkin.server.http.monitoring_routes import MonitoringRoutes
 from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.rate_limits import UploadQuota
-from fedkin.server.http.replacement_routes import ReplacementRoutes
 from fedkin.server.http.renewal_routes import RenewalRoutes
+from fedkin.server.http.replacement_routes import ReplacementRoutes
 from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target

@@ -15,7 +15,7 @@ from fedkin.server.state.principals import Principal
 
 _MAX_DETAILS_LENGTH = 16 * 2**10
 _MAX_NAME_LENGTH = 64
-_CLIENT_FIELDS = ("token_hashes", "states")
+_CLIENT_FIELDS = ("token_hashes", "states", "expected_times_ms")
 """The fields of request bodies whose keys are client ids."""
 _OMITTED_FIELDS = {
     *("federation", "client_id", "token_hash", "expected_generations", "confirm"),

@@ -42,7 +42,6 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "should_wait": ("0 if the sender polls `/pending-changes` afterwards.", _COUNTER | {"maximum": 1}),
     "is_rehearsal": ("1 to skip the wait that shows whether the owner runs.", _COUNTER | {"maximum": 1}),
     "token_id": ("The token_id from the list of tokens.", {"type": "string"}),
-    "previous": ("Number of later archived backups to skip.", _COUNTER),
     "after_id": ("The next_after_id of the previous page.", _COUNTER),
     "file_name": ("Name of the file.", {"type": "string"}),
     "limit": ("Largest number of items to return.", {"type": "integer", "minimum": 1}),
