@@ -3,8 +3,9 @@
 A model with at most `SKETCH_SIZE` parameters is represented exactly. projection.py has the kernels.
 """
 
-from collections.abc import Sequence
-from typing import TypeAlias
+import math
+from collections.abc import Container, Sequence
+from typing import NamedTuple, TypeAlias
 
 import blake3
 import numba
@@ -26,7 +27,7 @@ from fedkin.attention.traits import Traits, create_trait_layout, measure_traits
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, VALUES_PER_BLOCK, Int8Schema
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, TensorSpec, view_bytes
+from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Bytes, Schema, view_bytes
 from fedkin.protocol.statistics import find_unlisted_statistics
 
 __all__ = ["MAX_SKETCH_MAGNITUDE", "SKETCH_SIZE", "Sketch", "Sketcher", "is_saturated"]
@@ -34,23 +35,37 @@ __all__ = ["MAX_SKETCH_MAGNITUDE", "SKETCH_SIZE", "Sketch", "Sketcher", "is_satu
 Sketch: TypeAlias = NDArray[np.float32]
 
 
+class _Piece(NamedTuple):
+    """Consecutive elements of a float tensor."""
+
+    name: str
+    dtype: str
+    start: int
+    stop: int
+    is_compared: bool
+
+
 class Sketcher:
     """Computes sketches of uploads, relative to the initial parameters. Thread-safe."""
 
     def __init__(
-        self, schema: Schema, initial_payload: Buffer, statistic_patterns: Sequence[str] = ()
+        self,
+        schema: Schema,
+        initial_payload: Buffer,
+        statistic_patterns: Sequence[str] = (),
+        earlier_shapes: Sequence[tuple[Schema, Buffer]] = (),
     ) -> None:
-        """`statistic_patterns` is the federation setting `running_statistics`."""
+        """`statistic_patterns` is the federation setting `running_statistics`.
+
+        `earlier_shapes` has declared schemas with their initial payloads, oldest first. The map continues
+        theirs, so the sketch of an earlier upload is also that of its conversion to `schema`.
+        """
         self.schema = schema
-        statistics = find_unlisted_statistics(schema.declared, initial_payload, statistic_patterns)
-        compared = [each for each in schema.declared.list_trained_tensors() if each.name not in statistics]
-        ranges = _list_float_ranges(schema.declared, compared)
-        element_count = int(ranges["count"] @ ranges["is_compared"])
-        block_count = element_count // SKETCH_SIZE + 1
-        # A hash function, unlike a NumPy generator, gives the same stream in every library version.
-        stream = blake3.blake3(b"fedkin sketch 1").digest(2 * block_count + element_count)
-        rotations = np.frombuffer(stream, "<u2", block_count).astype(np.int64) % SKETCH_SIZE
-        signs = np.where(view_bytes(stream)[2 * block_count :] & 1, np.int8(1), np.int8(-1))
+        shapes = [*earlier_shapes, (schema.declared, initial_payload)]
+        statistics = [find_unlisted_statistics(*shape, statistic_patterns) for shape in shapes]
+        sections = _list_sections([declared for declared, _ in shapes], statistics)
+        pieces = [piece for section in sections for piece in section]
+        ranges, (signs, rotations) = _list_float_ranges(schema.declared, pieces), _draw_map(sections)
         # The kernel also reads signs and rotations for the floats that it only validates.
         padded_block_count = int(ranges["count"].sum()) // SKETCH_SIZE + 1
         self._projection = Projection(
@@ -63,11 +78,11 @@ class Sketcher:
         )
         self._initial_data = view_bytes(initial_payload)
         self._initial_address = _get_address(self._initial_data, schema.declared)
-        self._trait_layout = create_trait_layout(schema, initial_payload, statistics)
+        self._trait_layout = create_trait_layout(schema, *shapes[0], statistics[0])
         if isinstance(schema, Int8Schema):
             self._projection = self._projection._replace(
-                ranges=_list_float_ranges(schema, []),
-                runs=_list_runs(schema, compared, self._projection),
+                ranges=_list_float_ranges(schema, pieces),
+                runs=_list_runs(schema, pieces, self._projection),
                 padding_offsets=schema.padding_offsets,
             )
         fields = *self._projection, *self._trait_layout, self._initial_address
@@ -128,36 +143,69 @@ def _get_address(payload: Bytes, schema: Schema) -> int:
     return payload.ctypes.data
 
 
-def _list_float_ranges(schema: Schema, compared_tensors: Sequence[TensorSpec]) -> NDArray[np.void]:
-    """Return the float tensors as `RANGE_DTYPE`, with adjacent ones of the same kind merged."""
+def _list_sections(shapes: Sequence[Schema], statistics: Sequence[Container[str]]) -> list[list[_Piece]]:
+    """Return for each declared schema the floats that the previous one lacks."""
+    sections, counts = [], dict[str, int]()
+    for declared, statistic_names in zip(shapes, statistics, strict=True):
+        trained, section = set(declared.list_trained_tensors()), []
+        for tensor in declared.tensors:
+            start, stop = counts.get(tensor.name, 0), math.prod(tensor.shape)
+            if tensor.dtype in FLOAT_DTYPES and start < stop:
+                is_compared = tensor in trained and tensor.name not in statistic_names
+                section.append(_Piece(tensor.name, tensor.dtype, start, stop, is_compared))
+                counts[tensor.name] = stop
+        sections.append(section)
+    return sections
+
+
+def _draw_map(sections: list[list[_Piece]]) -> tuple[NDArray[np.int8], NDArray[np.int64]]:
+    """Return the sign of each compared float, and the rotation of each block. A section only appends."""
+    signs, rotations = np.zeros(0, np.int8), np.zeros(0, np.int64)
+    for index, section in enumerate(sections):
+        count = sum(piece.stop - piece.start for piece in section if piece.is_compared)
+        block_count = (len(signs) + count) // SKETCH_SIZE + 1 - len(rotations)
+        # A hash function, unlike a NumPy generator, gives the same stream in every library version.
+        stream = blake3.blake3(b"fedkin sketch %d" % (index + 1)).digest(2 * block_count + count)
+        rotations = np.append(rotations, np.frombuffer(stream, "<u2", block_count) % SKETCH_SIZE)
+        signs = np.append(signs, np.where(view_bytes(stream)[2 * block_count :] & 1, np.int8(1), np.int8(-1)))
+    return signs, rotations
+
+
+def _list_float_ranges(schema: Schema, pieces: Sequence[_Piece]) -> NDArray[np.void]:
+    """Return the pieces that `schema` has as floats, as `RANGE_DTYPE`. Adjacent ones of a kind are merged."""
     ranges: list[tuple[int, int, int, bool]] = []
-    compared, previous_stop = set(compared_tensors), -1
-    for tensor in schema.tensors:
-        if tensor.dtype in FLOAT_DTYPES:
-            start, stop = schema.offsets[tensor.name]
-            kind = FLOAT_FORMATS.index(tensor.dtype), tensor in compared
+    previous_stop = -1
+    for piece in pieces:
+        if piece.name in schema.offsets:
+            offset, item_size = schema.offsets[piece.name][0], DTYPES[piece.dtype].itemsize
+            start, stop = offset + piece.start * item_size, offset + piece.stop * item_size
+            kind = FLOAT_FORMATS.index(piece.dtype), piece.is_compared
             if start == previous_stop and ranges[-1][2:] == kind:
                 start = ranges.pop()[0]
-            ranges.append((start, (stop - start) // DTYPES[tensor.dtype].itemsize, *kind))
+            ranges.append((start, (stop - start) // item_size, *kind))
             previous_stop = stop
     return np.array(ranges, RANGE_DTYPE)
 
 
-def _list_runs(
-    schema: Int8Schema, compared_tensors: Sequence[TensorSpec], projection: Projection
-) -> NDArray[np.void]:
+def _list_runs(schema: Int8Schema, pieces: Sequence[_Piece], projection: Projection) -> NDArray[np.void]:
     """Split the values where their `int8` block or their rotation changes, to apply the same map."""
-    parts, position, compared = [], 0, set(compared_tensors)
-    for tensor, blocks, values in schema.encoded_tensors:
-        if tensor not in compared:  # An empty run only validates its block.
-            indexes = np.arange(blocks.start, blocks.stop)
+    parts, position = [], 0
+    first_blocks = {tensor.spec.name: tensor.blocks.start for tensor in schema.encoded_tensors}
+    for piece in (each for each in pieces if each.name in first_blocks):
+        block_starts = np.arange(
+            piece.start // VALUES_PER_BLOCK * VALUES_PER_BLOCK, piece.stop, VALUES_PER_BLOCK
+        )
+        if not piece.is_compared:  # An empty run only validates its block.
+            indexes = first_blocks[piece.name] + block_starts // VALUES_PER_BLOCK
             parts.append([0 * indexes, 0 * indexes, indexes, 0 * indexes])
             continue
-        stop = position + values.stop - values.start
+        origin, stop = position - piece.start, position + piece.stop - piece.start
         rotation_starts = np.arange(position + -position % SKETCH_SIZE, stop, SKETCH_SIZE)
-        starts = np.union1d(np.arange(position, stop, VALUES_PER_BLOCK), rotation_starts)
-        block_indexes, columns = np.divmod(starts - position, VALUES_PER_BLOCK)
-        parts.append([starts, np.diff(starts, append=stop), blocks.start + block_indexes, columns])
+        starts = np.union1d(np.maximum(origin + block_starts, position), rotation_starts)
+        block_indexes, columns = np.divmod(starts - origin, VALUES_PER_BLOCK)
+        parts.append(
+            [starts, np.diff(starts, append=stop), first_blocks[piece.name] + block_indexes, columns]
+        )
         position = stop
     starts, counts, block_indexes, columns = np.hstack(parts)
     first_lanes, lanes = columns + BLOCK_HEADER_BYTES, np.arange(BLOCK_BYTES, dtype=np.int8)

@@ -67,11 +67,14 @@ class TraitLayout(NamedTuple):
 
 
 def create_trait_layout(
-    schema: Schema, initial_payload: Buffer, unlisted: Mapping[str, Statistic]
+    schema: Schema, first: Schema, initial_payload: Buffer, unlisted: Mapping[str, Statistic]
 ) -> TraitLayout:
-    """`unlisted` are the running statistics among the schema's trained tensors."""
-    tensors = [tensor for tensor in schema.declared.list_trained_tensors() if tensor.name not in unlisted]
-    initial, locations = schema.declared.unpack(initial_payload), _locate_floats(schema)
+    """Traits cover the federation's `first` declared shape, so they are comparable across all shapes.
+
+    `initial_payload` is that shape's, and `unlisted` are the running statistics among its trained tensors.
+    """
+    tensors = [tensor for tensor in first.list_trained_tensors() if tensor.name not in unlisted]
+    initial, locations = first.unpack(initial_payload), _locate_floats(schema)
     segments, initial_values = [], []
     for tensor in tensors:
         values = initial[tensor.name].reshape(-1)
@@ -86,7 +89,7 @@ def create_trait_layout(
         np.concatenate(initial_values),
         sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
         bool(unlisted),
-        *_list_statistics(schema, initial, {tensor.name for tensor in tensors}, unlisted),
+        *_list_statistics(schema, first, initial, {tensor.name for tensor in tensors}, unlisted),
     )
 
 
@@ -104,12 +107,16 @@ def _locate_floats(schema: Schema) -> dict[str, tuple[int, int]]:
 
 
 def _list_statistics(
-    schema: Schema, initial: Parameters, compared_names: set[str], unlisted: Mapping[str, Statistic]
+    schema: Schema,
+    first: Schema,
+    initial: Parameters,
+    compared_names: set[str],
+    unlisted: Mapping[str, Statistic],
 ) -> tuple[NDArray[np.void], Float64Array, int]:
     """Return the last fields of `TraitLayout`, for the float tensors that are blended but not sketched."""
     layers: dict[str, int] = {}
     rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
-    for tensor in schema.declared.tensors:
+    for tensor in first.tensors:
         if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes and tensor.name not in compared_names:
             kind = _STATISTIC_KIND.search(tensor.name)
             listed = Statistic(_STATISTIC_KIND.sub("", tensor.name), bool(kind and kind[1] != "mean"))

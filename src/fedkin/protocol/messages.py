@@ -63,13 +63,29 @@ class FederationSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Clients renew their tokens at the first use and at half this age. An older one can only be renewed."""
 
 
+class Shape(Struct, frozen=True, omit_defaults=True):
+    """A federation's tensors at its creation, or after an extension."""
+
+    tensors: list[TensorSpec]
+    initial_digest: str
+    """It identifies the shape."""
+    client_count: Annotated[int, Meta(ge=0)] = 0
+    """The clients that were enrolled before the next extension. Only an administrator gets it."""
+
+
 class FederationInfo(Struct, frozen=True):
     name: str
     tensors: list[TensorSpec]
+    """This and `initial_digest` are those of the newest shape."""
     initial_digest: str
     settings: FederationSettings
     client_count: int
     phase: Phase = "active"
+    earlier_shapes: list[Shape] = []
+    """Oldest first."""
+
+    def list_shapes(self) -> list[Shape]:
+        return [*self.earlier_shapes, Shape(self.tensors, self.initial_digest)]
 
 
 class LineageEntry(Struct, frozen=True, gc=False):
