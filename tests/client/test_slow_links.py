@@ -253,16 +253,16 @@ async def test_busy_node_declines_differences_before_it_blends_a_base():
     """A node is busy above `MAX_QUEUE_DELAY_S`, and once bases have used up its budget."""
     blended_federations = []
 
-    async def recompute_payload(caller, version, digest):
+    async def recompute_base(caller, version, digest):
         blended_federations.append(caller.federation)
-        return b"payload"
+        return SimpleNamespace(schema=None, payload=b"payload")
 
     def create_request(federation, coding="identity"):
         caller = SimpleNamespace(federation=federation, schema=SimpleNamespace(size_bytes=2**30))
         headers = {"fedkin-base": f"1-{'0' * 64}", "content-encoding": coding}
         return SimpleNamespace(caller=caller, headers=headers, admit=lambda key, size_bytes: None)
 
-    node = SimpleNamespace(queue_delay_s=0.3, models=SimpleNamespace(recompute_payload=recompute_payload))
+    node = SimpleNamespace(queue_delay_s=0.3, models=SimpleNamespace(recompute_base=recompute_base))
     loader = BaseLoader(node)
     assert await loader.load_base(create_request("first"), None) is None
     with pytest.raises(DifferenceDeclinedError, match="this node is busy"):

@@ -15,7 +15,6 @@ from fedkin.protocol.schema import compute_digest
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.minority_faults import start_with_fault
 from tests.compatibility.write_cluster_fixture import (
-    CLIENT_IDS,
     create_parameters,
     list_unconverted_nodes,
     wait_for_ready_nodes,
@@ -62,7 +61,7 @@ def repeat_upload(cluster, federation, receipt, body):
 
 
 def check_uploads(cluster, federation, history):
-    schema = cluster.admin.get_schema(federation, CLIENT_IDS[0])
+    schema = cluster.admin.get_shapes(federation).get_schema(0)
     tolerance = TOLERANCES[cluster.admin.get_federation(federation).settings.encoding]
     for receipt in list_retained_receipts(federation, history):
         client_id, sequence = receipt.client_id, receipt.sequence

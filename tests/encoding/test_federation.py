@@ -118,7 +118,7 @@ def test_malformed_uploads_are_refused_and_change_nothing(cluster, federation):
     federation.create_client().sync(create_parameters(1))
     raw_client = RawClient.enroll(cluster, federation.name, "a")
     tensors = safetensors.numpy.load(raw_client.send("GET", "/uploads/1").body)
-    blocks_name = cluster.admin.get_schema(federation.name, "a").blocks_name
+    blocks_name = cluster.admin.get_shapes(federation.name).get_schema(0).blocks_name
     blocks = tensors[blocks_name]
     high_exponent, nonzero_padding = blocks.copy(), blocks.copy()
     high_exponent[3, 0], nonzero_padding[1, -1] = 223, 1

@@ -37,7 +37,7 @@ from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnve
 from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.holder.reader import ReadFragments
-from fedkin.server.operations.admin import _parse_initial_parameters
+from fedkin.server.operations.admin import parse_initial_parameters
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
@@ -156,7 +156,7 @@ def check_ledger_entry(data):
 def check_initial_parameters(data):
     """Every node can load a federation whose body one node has accepted."""
     try:
-        schema, payload, digest = _parse_initial_parameters(data)
+        schema, payload, digest = parse_initial_parameters(data)
     except InvalidUploadError:
         return
     record = FederationRecord(bytes(16), "f", schema.tensors, digest, FederationSettings())
@@ -164,7 +164,7 @@ def check_initial_parameters(data):
     definition = FederationDefinition("f", record.tensors, digest, payload.tobytes())
     runtime = FederationRuntime(Federation(definition, record.settings), get_grid(3))
     assert np.isfinite(runtime.attention.sketcher.compute_sketch(runtime.schema.parse_body(data))).all()
-    assert _parse_initial_parameters(schema.create_header(b"{}") + payload.tobytes())[2] == digest
+    assert parse_initial_parameters(schema.create_header(b"{}") + payload.tobytes())[2] == digest
 
 
 def check_upload_body(data):

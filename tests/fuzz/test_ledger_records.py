@@ -164,6 +164,20 @@ def generate_records(driver):
     yield records.BackfillUploadsRecord("g", uploads[:1], (0, 1), get_lifecycle("g").history_key)
     yield records.BackfillModelsRecord("g", [old_model], 1, True, get_lifecycle("g").history_key)
     yield driver.create_upload("a", 2, [4], federation="g")
+    attempt_id, tensor_list = (
+        create_attempt_id(driver.cluster.position),
+        msgspec.msgpack.encode([TensorSpec("w", "F32", (3,))]),
+    )
+    yield records.InitialChunkRecord(attempt_id, 0, tensor_list + bytes(12))
+    generation = getattr(driver.machine.state.federations.get("g"), "settings_generation", 0)
+    yield records.ExtensionRecord(
+        "g",
+        attempt_id,
+        len(tensor_list),
+        compute_digest(bytes(12)),
+        generation,
+        get_lifecycle("g").history_key,
+    )
     yield driver.create_upload("a", 3, [4], federation="g", basis=records.BlendBasis(1, [1], [1]))
     yield driver.create_round(
         [driver.create_upload("a", 4, [4], federation="g", basis=records.BlendBasis(1, [1], [1]))]

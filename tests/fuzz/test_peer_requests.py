@@ -66,7 +66,7 @@ def create_frames(generator, uploads, federation_id):
         [(key, federation_id, index, *[slice_size] * 2) for key, _, index in stored.tolist()], ITEM_DTYPE
     )
     store = [np.array([2]), items, np.ones(2 * slice_size, np.uint8)]
-    columns = np.array([federation_id, federation_id, slice_size, slice_size, 1, len(inputs) - 1])
+    columns = np.array([federation_id, federation_id, 0, 0, slice_size, slice_size, 1, len(inputs) - 1])
     prefix = np.array([0, 0, generator.randrange(2), 2, len(inputs)])
     blend = [prefix, columns, inputs, np.full(len(inputs), 0.25)]
     return [("store", store), ("blend", blend)]

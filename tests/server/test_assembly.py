@@ -30,7 +30,10 @@ def start_assembly(monkeypatch, runtimes):
         get_typical_blend_latency_s=lambda key: 0,
     )
     assembly = Assembly(
-        context, links, [BlendRow(each, None, row) for row, each in enumerate(runtimes)], range(3)
+        context,
+        links,
+        [BlendRow(each, SimpleNamespace(own_input=(b"", 0, 0)), row) for row, each in enumerate(runtimes)],
+        range(3),
     )
     assembly.send_requests()
     return assembly, calls

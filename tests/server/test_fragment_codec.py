@@ -137,7 +137,7 @@ def distribute_in_layouts(tag_by_node_count, payload, holders):
         create_refusal=TimeoutError,
     )
     peers = SimpleNamespace(node_index=ANY, node_count=node_count, round_trips_s=[0] * node_count)
-    links = Links(peers, None, 1, None)
+    links = Links(peers, None, 1, None, None)
     for node, holder in holders.items():
         links.stores[node]._holder = holder
     try:

@@ -55,7 +55,7 @@ class HolderNode:
     def commit_upload(self, client_id):
         """Return the upload as an array of one row. Its bytes are not stored."""
         attention, index = self.runtime.attention, self.driver.federation.clients[client_id].index
-        sketch = attention.sketcher.compute_sketch(self.runtime.initial_payload)
+        sketch = attention.sketcher.compute_sketch(self.runtime.shapes.get_initial_payload(0))
         profile = attention.select_neighbors(index, sketch).profile
         record = self.driver.create_upload(client_id, 1, profile=profile)
         upload_id = self.driver.apply(record).upload.upload_id
@@ -75,7 +75,7 @@ class HolderNode:
     def blend_rows(self, rows, **fields):
         sizes = np.full(len(rows.input_counts), self.runtime.codec.slice_size)
         federation_ids = np.full(len(sizes), self.runtime.federation_id)
-        request = BlendRequest(0, 0, True, federation_ids, sizes, rows, *allocate_outputs(sizes))
+        request = BlendRequest(0, 0, True, federation_ids, 0 * sizes, sizes, rows, *allocate_outputs(sizes))
         return BlendReply(
             self.holder.blend_slice(request._replace(**fields)), request.buffers.reshape(len(sizes), -1)
         )
@@ -204,7 +204,7 @@ async def test_upload_that_only_another_node_reported_lost_is_a_neighbor_once_it
     monkeypatch.setattr("fedkin.server.holder.catch_up.LOST_RETRY_INTERVAL_S", 0.01)
     node.commit_upload("a")
     runtime, clients = node.runtime, node.driver.federation.clients
-    sketch = runtime.attention.sketcher.compute_sketch(runtime.initial_payload)
+    sketch = runtime.attention.sketcher.compute_sketch(runtime.shapes.get_initial_payload(0))
 
     def list_neighbors():
         return runtime.attention.select_neighbors(clients["b"].index, sketch).neighbors
@@ -226,3 +226,9 @@ async def test_upload_that_only_another_node_reported_lost_is_a_neighbor_once_it
     reader.read_payload.side_effect = None
     await wait_for(lambda: list_neighbors() == [clients["a"].index])
     task.cancel()
+
+
+def test_holder_declines_a_shape_that_it_has_not_applied_yet_although_its_slice_size_fits(node):
+    node.store_upload(upload := node.commit_upload("a"), 1)
+    assert node.blend_uploads(upload).states.tolist() == [InputState.PRESENT]
+    assert node.blend_uploads(upload, shape_indexes=np.array([1])).states.tolist() == [InputState.MISSING]

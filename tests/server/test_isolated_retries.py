@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fedkin.protocol.errors import AuthenticationError, ModelPendingError, NotFoundError, UnavailableError
-from fedkin.server.operations.models import ModelReader
+from fedkin.server.operations.models import CloudModel, ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.federations import FederationRegistry
@@ -81,7 +81,7 @@ async def test_node_with_a_quorum_refuses_a_read_instead_of_answering_it_with_an
     context = SimpleNamespace(ledger=ledger, peers=Mock(), has_peer_quorum=True, can_read_stale=True)
     models = ModelReader(context, None, None, None, None)
     models.read_current_model = AsyncMock(side_effect=UnavailableError("the inputs were not loaded"))
-    models._recompute_model = AsyncMock(return_value=(None, b""))
+    models._recompute_model = AsyncMock(return_value=CloudModel(None, b"", None))
     with pytest.raises(UnavailableError, match="not loaded"):
         await models.get_model(None, min_version=3)
     ledger.wait_until_current.side_effect = UnavailableError("no quorum")

@@ -16,6 +16,7 @@ class Runtime:
     def __init__(self, size_bytes=1000, **settings):
         self.federation_id = id(self)
         self.schema = SimpleNamespace(size_bytes=size_bytes)
+        self.shapes = SimpleNamespace(get_upload_index=lambda key: 0, get_schema=lambda index: self.schema)
         self.federation = SimpleNamespace(settings=FederationSettings(**settings))
 
 

@@ -64,7 +64,7 @@ class CachingNode:
     def store_upload(self, client_id):
         self._sequence += 1
         runtime, index = self._registry.get_runtime("f"), self.driver.federation.clients[client_id].index
-        sketch = runtime.attention.sketcher.compute_sketch(runtime.initial_payload)
+        sketch = runtime.attention.sketcher.compute_sketch(runtime.shapes.get_initial_payload(0))
         profile = runtime.attention.select_neighbors(index, sketch).profile
         record = self.driver.create_upload(client_id, self._sequence, profile=profile)
         keys, slices = create_keys([int.from_bytes(record.attempt_id)]), create_slices([0])

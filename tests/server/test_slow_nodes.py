@@ -42,7 +42,7 @@ def test_slow_nodes_need_more_than_half_of_the_coordinators_and_are_a_minority()
 
 def test_single_pause_makes_a_node_overdue_until_it_answers_but_not_suspected():
     links, replies = (
-        Links(SimpleNamespace(node_index=0, node_count=3, round_trips_s=[0] * 3), None, 1, None),
+        Links(SimpleNamespace(node_index=0, node_count=3, round_trips_s=[0] * 3), None, 1, None, None),
         queue.Queue(),
     )
     may_answer = threading.Event()

@@ -31,25 +31,40 @@ def create_forecaster_parameters(
 
 
 def register_appended_products(
-    admin: AdminClient, name: str, catalog_file: Path, catalog_options: dict[str, Any]
+    admin: AdminClient,
+    name: str,
+    catalog_file: Path,
+    catalog_options: dict[str, Any],
+    product_capacity: int | None,
 ) -> None:
     with _require_forecaster():
         from fedkin.forecast.catalog import FINGERPRINT_NAME, decode_fingerprint
-        from fedkin.forecast.model import get_product_capacity
+        from fedkin.forecast.model import (
+            choose_product_capacity,
+            get_product_capacity,
+            resize_product_capacity,
+        )
     catalog = _read_catalog(catalog_file, catalog_options)
     parameters = admin.get_initial_parameters(name)
     if FINGERPRINT_NAME not in parameters:
         raise ConfigurationError(f"federation {name!r} was not created with --catalog")
     fingerprints = admin.get_federation(name).settings.catalog_fingerprints or ()
     latest = decode_fingerprint(fingerprints[-1]) if fingerprints else parameters[FINGERPRINT_NAME]
-    if added_count := len(catalog) - catalog.check_fingerprint(latest):
+    added_count, capacity = len(catalog) - catalog.check_fingerprint(latest), get_product_capacity(parameters)
+    if product_capacity is None:
+        product_capacity = capacity if len(catalog) <= capacity else choose_product_capacity(len(catalog))
+    if product_capacity < max(capacity, len(catalog)):
+        raise ConfigurationError(
+            f"--product-capacity is {product_capacity}, but the model has room for {capacity} products "
+            f"and the catalog lists {len(catalog)}"
+        )
+    if product_capacity > capacity:  # First, so that every registered product has its rows.
+        admin.extend_federation(name, resize_product_capacity(parameters, product_capacity))
+        click.echo(f"Extended the model from {capacity:,} to {product_capacity:,} products")
+    if added_count:
         fingerprints = (*fingerprints, catalog.create_fingerprint().tobytes().hex())
         admin.update_settings(name, {"catalog_fingerprints": fingerprints[-MAX_CATALOG_FINGERPRINT_COUNT:]})
     click.echo(f"Registered {added_count:,} new products with federation {name}")
-    if len(catalog) > (capacity := get_product_capacity(parameters)):
-        click.echo(
-            f"Only the first {capacity:,} are shared: a larger --product-capacity needs a new federation"
-        )
 
 
 @contextlib.contextmanager

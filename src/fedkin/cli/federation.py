@@ -40,7 +40,7 @@ _MAX_LISTED_NAME_COUNT = 40
 
 @click.group()
 def command() -> None:
-    """Create, configure, back up, restore, move, roll back and delete federations."""
+    """Create, configure, extend, back up, restore, move, roll back and delete federations."""
 
 
 command.add_command(show_usage)
@@ -117,16 +117,52 @@ def configure_federation(admin: AdminClient, settings: dict[str, Any], name: str
     _print_federation(admin.update_settings(name, settings))
 
 
+@command.command("extend")
+@click.argument("name")
+@click.option(
+    "--parameters",
+    "parameters_file",
+    type=EXISTING_FILE,
+    required=True,
+    help="The whole larger model, as safetensors. It gives the initial values of what is added.",
+)
+@pass_admin_client
+def extend_federation(admin: AdminClient, name: str, parameters_file: Path) -> None:
+    """Add tensors, or rows along their first axis. It cannot be undone, and repeating it changes nothing.
+
+    Tokens, versions and neighbors stay, and clients of earlier shapes keep syncing.
+    """
+    parameters, old = _read_parameters(parameters_file), admin.get_federation(name)
+    federation = admin.extend_federation(name, parameters)
+    old_shapes = {tensor.name: list(tensor.shape) for tensor in old.tensors}
+    if changed := [tensor for tensor in federation.tensors if tensor not in old.tensors]:
+        rows = ([repr(each.name)[1:-1], old_shapes.get(each.name, "-"), list(each.shape)] for each in changed)
+        print_table(["TENSOR", "BEFORE", "NOW"], rows)
+    click.echo(
+        f"Federation {name} {'now' if changed else 'already'} has {_count_parameters(federation):,} "
+        "parameters. Those that it had keep their initial values"
+    )
+
+
 @command.command("extend-catalog")
 @click.argument("name")
 @click.argument("catalog_file", metavar="FILE", type=EXISTING_FILE)
+@click.option(
+    "--product-capacity",
+    type=click.IntRange(1, 10**6),
+    help="Extend the model to this many products. Default: 10% more than FILE lists, if they no longer fit.",
+)
 @pass_catalog_options
 @pass_admin_client
 def extend_catalog(
-    admin: AdminClient, name: str, catalog_file: Path, catalog_options: dict[str, Any]
+    admin: AdminClient,
+    name: str,
+    catalog_file: Path,
+    product_capacity: int | None,
+    catalog_options: dict[str, Any],
 ) -> None:
     """Register the products that were appended to the catalog, so that stores share their parameters."""
-    register_appended_products(admin, name, catalog_file, catalog_options)
+    register_appended_products(admin, name, catalog_file, catalog_options, product_capacity)
 
 
 @command.command("delete")
@@ -222,6 +258,8 @@ def _print_federation(federation: FederationInfo) -> None:
         f"Federation {federation.name}: {_count_parameters(federation):,} parameters in "
         f"{len(federation.tensors)} tensors, {federation.client_count:,} clients"
     )
+    if extension_count := len(federation.earlier_shapes):
+        click.echo(f"  extensions = {extension_count}")
     for name, value in msgspec.structs.asdict(federation.settings).items():
         if name != "catalog_fingerprints" and value not in (msgspec.UNSET, None):
             click.echo(f"  {name} = {value}")

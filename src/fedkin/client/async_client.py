@@ -194,6 +194,18 @@ class AsyncClient:
                 f"the holder of the lock may be sending this upload: {error}"
             ) from error
 
+    async def select_shape(self, parameters: Mapping[str, ArrayLike] | None = None) -> None:
+        """Return all later models in the shape of `parameters`, or by default in the federation's newest.
+
+        What a version lacks of that shape has its initial values. An upload selects its own shape too.
+        Raises `InvalidUploadError` if the federation has no such shape.
+        """
+        arrays = None if parameters is None else convert_to_arrays(parameters)
+        async with self.directory.lock(self._get_lock_timeout_s()):
+            if not self.directory.state.tensors:
+                await self._reader.read_model(is_returned=False)
+            await self._uploader.select_shape(arrays)
+
     async def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
         await self._apply_replaced_file()

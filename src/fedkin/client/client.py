@@ -151,6 +151,14 @@ class Client:
             parameters, False, lambda receipt, _: receipt, key=key, base_version=base_version
         )
 
+    def select_shape(self, parameters: Mapping[str, ArrayLike] | None = None) -> None:
+        """Return all later models in the shape of `parameters`, or by default in the federation's newest.
+
+        What a version lacks of that shape has its initial values. An upload selects its own shape too.
+        Raises `InvalidUploadError` if the federation has no such shape.
+        """
+        run_blocking(self._client.select_shape(parameters))
+
     def get_lineage(self, version: int) -> list[LineageEntry]:
         """Return the inputs of one version of this client's model."""
         return run_blocking(self._client.get_lineage(version))

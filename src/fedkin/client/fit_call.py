@@ -19,7 +19,8 @@ from fedkin.protocol.errors import ConfigurationError, InvalidUploadError, Outco
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.schema import Parameters, compute_digest
+from fedkin.protocol.schema import Parameters, TensorSpec, compute_digest
+from fedkin.protocol.shapes import describe_obstacle, fill_parameters
 
 
 class FitCall:
@@ -127,15 +128,22 @@ class FitCall:
         with self._directory.translate_os_errors():
             self._header, models = read_state(self._path)
         tensors = model.parameters | self._local
-        if models and not set(self._header.tensors) <= set(describe_tensors(tensors)):
+        if models and not self._has_known_tensors(describe_tensors(tensors)):
             raise ConfigurationError(
                 f"{self._path} has other tensors than the federation and local_parameters. Pass the earlier "
                 "local_parameters, or delete the file to train new private models from the cloud model"
             )
-        models = {source: tensors | stored for source, stored in models.items()}
+        models = {source: fill_parameters(stored, tensors) for source, stored in models.items()}
         self._selector = Selector(self._header.statistics, models)
         self._local = {name: models.get("cloud", self._local)[name] for name in self._local}
         self._discard_replaced_models(model)
+
+    def _has_known_tensors(self, tensors: list[TensorSpec]) -> bool:
+        """Whether the stored models have some of `tensors`, whose first axis an extension may have grown."""
+        stored = self._header.tensors
+        return not describe_obstacle(stored, tensors) and all(
+            each in tensors for each in stored if each.name in self._local
+        )
 
     def _discard_replaced_models(self, model: Model) -> None:
         """After a rollback, nothing but the local tensors may descend from the replaced versions."""

@@ -9,7 +9,7 @@ from fedkin.client.http.transport import decode_json
 from fedkin.client.schemas import get_schema
 from fedkin.client.validation.selection import Choice
 from fedkin.protocol.errors import EncodingRequiredError, InvalidUploadError, UnavailableError
-from fedkin.protocol.int8 import ENCODING_KEY
+from fedkin.protocol.int8 import ENCODING_KEY, INITIAL_DIGEST_KEY
 from fedkin.protocol.messages import LineageEntry, ModelEnvelope, Receipt, Replacement
 from fedkin.protocol.schema import (
     METADATA_KEY,
@@ -39,7 +39,7 @@ class Model:
     receipt: Receipt | None
     """The acknowledgement of the upload, if the model came from `sync`."""
     replaced_tensors: Parameters = field(default_factory=dict, repr=False)
-    """Copies of the cluster's values, which neither own rows nor the caller's training change."""
+    """Copies of the cluster's values in the version's shape. Neither own rows nor training change them."""
     choice: Choice | None = None
     """What `parameters` consists of, if the model came from `fit`."""
     replacement: Replacement | None = None
@@ -67,11 +67,16 @@ class _Header(msgspec.Struct):
     metadata: dict[str, str] = msgspec.field(name="__metadata__")
 
 
+def read_initial_digest(body: bytearray) -> str | None:
+    """Return the digest of the initial parameters of a model's shape, if the federation has an encoding."""
+    return decode_json(body[8 : get_payload_start(body)], _Header).metadata.get(INITIAL_DIGEST_KEY)
+
+
 def parse_model(body: bytearray, client_id: str, schema: Schema | None) -> tuple[Model, Schema]:
     """Return the model of a response body and its schema, which is `schema` itself if it matches.
 
     Raises `UnavailableError` if the body is malformed, corrupt or another client's. An encoded model raises
-    `EncodingRequiredError` unless `schema` comes from version 0 of its federation.
+    `EncodingRequiredError` unless `schema` comes from the initial parameters of its shape.
     """
     payload_start = get_payload_start(body)
     metadata = decode_json(body[8:payload_start], _Header).metadata

@@ -36,6 +36,7 @@ from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION, StoreSecret
 from fedkin.protocol.errors import ConfigurationError, FedkinError, ModelReplacedError
 from fedkin.protocol.schema import Bytes, Parameters
+from fedkin.protocol.shapes import fill_parameters
 
 T = TypeVar("T")
 
@@ -129,6 +130,10 @@ class Cycle:
         if len(self._catalog) < len(self._catalog_file):
             self._request_catalog_extension()
         self._sales = None
+        if (cloud := self.candidates.get("cloud")) and len(self._catalog) > get_product_capacity(
+            cloud.parameters
+        ):
+            self._request_larger_model(cloud)
         if "cloud" in self.candidates or "trained" not in self.candidates:
             self._train_model()
         if (trained := self.candidates.get("trained")) is None:
@@ -292,6 +297,18 @@ class Cycle:
             if matches := [each for each in fingerprints if self._catalog_file.match_fingerprint(each)]:
                 self._use_fingerprint(matches[-1])
 
+    def _request_larger_model(self, cloud: Candidate) -> None:
+        """Continue in the federation's newest shape. Its added rows are untrained in every candidate."""
+        with self._report_errors("capacity not checked"):
+            self._call_cluster(Client.select_shape)
+            larger = self._call_cluster(Client.get_model).parameters
+            if get_product_capacity(larger) > get_product_capacity(cloud.parameters):
+                for name, each in list(self.candidates.items()):
+                    if each.cloud_version is not None:
+                        parameters = fill_parameters(each.parameters, larger)
+                        parameters.pop(FINGERPRINT_NAME, None)
+                        self._add_candidate(name, parameters, each.cloud_version)
+
     def _load_candidate(self, name: str, path: Path) -> None:
         model = load_model(path)
         if model is None:
@@ -325,7 +342,7 @@ class Cycle:
             self._keep_model(name, self._call_cluster(request_model))
 
     def _keep_model(self, name: str, model: Model) -> None:
-        self._add_candidate(name, model.cloud_parameters, model.version)
+        self._add_candidate(name, fill_parameters(model.cloud_parameters, model.parameters), model.version)
         self._save_candidate(name, self._cloud_path)
 
     def _call_cluster(self, request: Callable[[Client], T]) -> T:
@@ -377,7 +394,8 @@ class Cycle:
         if len(self._catalog) > (capacity := get_product_capacity(self.candidates[adopted_name].parameters)):
             warnings.append(
                 f"the catalog has {len(self._catalog)} products but the model's product_capacity is "
-                f"{capacity}; the rest are forecast from this store's sales alone"
+                f"{capacity}; the rest are forecast from this store's sales alone, until head office runs "
+                "'fedkin federation extend-catalog'"
             )
         window, today = self.data.window, self._plan.today
         if window.first_date < today:

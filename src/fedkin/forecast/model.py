@@ -71,7 +71,7 @@ def create_initial_parameters(
     and at least 16. `size` defaults to "large" from 500 products, and to "small" below.
     """
     if product_capacity is None:
-        product_capacity = product_count + max(16, math.ceil(product_count / 10))
+        product_capacity = choose_product_capacity(product_count)
     if not 1 <= product_count <= product_capacity:
         raise ConfigurationError(
             f"product_count {product_count} is outside the range 1 to product_capacity {product_capacity}"
@@ -82,6 +82,10 @@ def create_initial_parameters(
         return {name: tensor.copy() for name, tensor in tensors.items() if name.startswith("demand1.")}
     tables = create_tables(product_capacity, has_calendar_effects=size == "small")
     return {name: tensor.copy() for name, tensor in tensors.items()} | tables
+
+
+def choose_product_capacity(product_count: int) -> int:
+    return product_count + max(16, math.ceil(product_count / 10))
 
 
 def recreate_initial_parameters(parameters: Mapping[str, Any]) -> Parameters:
@@ -155,7 +159,7 @@ def check_product_capacity(parameters: Parameters, history: SalesHistory) -> Non
     if history.product_indexes.max() >= product_capacity:
         raise ConfigurationError(
             f"product index {history.product_indexes.max()} exceeds the model's product_capacity "
-            f"{product_capacity}: create a federation with a larger capacity"
+            f"{product_capacity}: run 'fedkin federation extend-catalog'"
         )
 
 

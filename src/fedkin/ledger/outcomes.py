@@ -69,6 +69,8 @@ class Changes:
     """By id, for those of `uploads` that had expired before their import."""
     models: list[Model] = field(default_factory=list)
     erased_clients: dict[tuple[str, int], Client] = field(default_factory=dict)
+    extended_names: set[str] = field(default_factory=set)
+    """The stored definitions of these federations are outdated."""
     imported_names: set[str] = field(default_factory=set)
     """The stored rows of these names belong to deleted federations."""
     audit_entry_ids: set[int] = field(default_factory=set)
@@ -88,6 +90,7 @@ class Changes:
         self.rounds += later.rounds
         self.federation_names |= later.federation_names
         self.audit_entry_ids |= later.audit_entry_ids
+        self.extended_names |= later.extended_names
         self.clients |= later.clients
         self.uploads |= later.uploads
         self.expiry_ages_s |= later.expiry_ages_s

@@ -33,6 +33,8 @@ FORMAT_VERSION = FORMATS_BY_LEVEL[MAX_LEVEL].log_entry
 """The newest. Each version adds record types and trailing fields, so an older entry decodes unchanged. A rule
 that changes with a version still applies an older entry as its release did."""
 ATTEMPT_ID_DTYPE = np.dtype([("start_position", ">u8"), ("nonce", "u8")])
+SHAPE_INDEX_OFFSET = 8
+"""The nonce's first byte is the upload's shape index. It is random in ids from before release 0.5.0."""
 _NONCES = random.Random()
 """Seeded by the system. A nonce is no secret, and `os.urandom` would release the GIL for each."""
 
@@ -125,7 +127,7 @@ class ModelRecord(_Record, frozen=True):
 
 
 class InitialChunkRecord(_Record, frozen=True):
-    """A part of the initial payload of a federation that is being created."""
+    """A part of the initial payload of a federation that is being created or extended."""
 
     attempt_id: bytes
     offset: int
@@ -147,6 +149,20 @@ class FederationRecord(_Record, frozen=True):
     branches: list[Branch] = []
     tensor_list_bytes: int = 0
     """If set, the chunks start with `tensors` in MessagePack, which can exceed the size of a record."""
+    shape_list_bytes: int = 0
+    """If set, the earlier shapes of an imported federation follow them."""
+
+
+class ExtensionRecord(_Record, frozen=True):
+    """Adds a shape. Its chunks have the tensors in MessagePack, and then the initial payload."""
+
+    federation: str
+    attempt_id: bytes
+    tensor_list_bytes: int
+    initial_digest: str
+    expected_generation: int
+    """Of the settings, which it raises."""
+    history: HistoryKey | None = None
 
 
 class DeletionRecord(_Record, frozen=True):
@@ -501,6 +517,7 @@ Record: TypeAlias = (
     | ModelRecord
     | InitialChunkRecord
     | FederationRecord
+    | ExtensionRecord
     | DeletionRecord
     | SettingsRecord
     | CredentialRecord
@@ -581,9 +598,9 @@ def decode_entry(data: bytes) -> Entry:
         raise ValueError("the entry is nested too deeply") from None
 
 
-def create_attempt_id(start_position: int) -> bytes:
+def create_attempt_id(start_position: int, shape_index: int = 0) -> bytes:
     """Return a unique 16-byte id that records the log position at which an attempt began."""
-    return start_position.to_bytes(8, "big") + _NONCES.randbytes(8)
+    return start_position.to_bytes(8, "big") + shape_index.to_bytes() + _NONCES.randbytes(7)
 
 
 def get_start_position(attempt_id: bytes) -> int:

@@ -18,11 +18,11 @@ from fedkin.ledger.directory import Directory, DirectoryEntry
 from fedkin.ledger.levels import MAX_LEVEL
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index
-from fedkin.ledger.records import HistoryKey, get_start_position
+from fedkin.ledger.records import SHAPE_INDEX_OFFSET, HistoryKey, get_start_position
 from fedkin.ledger.replacement_types import RollbackJob
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.admin import CredentialState
-from fedkin.protocol.messages import FederationSettings, Location, Phase
+from fedkin.protocol.messages import FederationSettings, Location, Phase, Shape
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import (
     MAX_COUNTER,
@@ -42,6 +42,19 @@ class FederationDefinition(msgspec.Struct, frozen=True):
     tensors: list[TensorSpec]
     initial_digest: str
     initial_payload: bytes
+    """This and the previous two fields are those of the newest shape."""
+    earlier_shapes: list[Shape] = []
+    extension_position: int | None = None
+    """Attempt ids from this position on name their shape. Earlier ones have the first shape."""
+
+    def list_shapes(self) -> list[Shape]:
+        return [*self.earlier_shapes, Shape(self.tensors, self.initial_digest)]
+
+    def get_shape_index(self, attempt_id: bytes) -> int:
+        """It is right for an upload of this federation that this node has received, or has a record of."""
+        position = self.extension_position
+        is_marked = position is not None and attempt_id and get_start_position(attempt_id) >= position
+        return min(attempt_id[SHAPE_INDEX_OFFSET], len(self.earlier_shapes)) if is_marked else 0
 
 
 class Retention(msgspec.Struct, frozen=True):

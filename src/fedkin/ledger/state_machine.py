@@ -24,6 +24,7 @@ from fedkin.ledger.records import (
     DeletionRecord,
     ErasedInputsRecord,
     ErasureRecord,
+    ExtensionRecord,
     FederationRecord,
     FenceRecord,
     ImportPageRecord,
@@ -53,6 +54,7 @@ from fedkin.ledger.rules import (
     backfill,
     chains,
     erasure,
+    extensions,
     federations,
     imports,
     legacy_change_logs,
@@ -133,6 +135,8 @@ class StateMachine:
                 return Outcome(federations.apply_initial_chunk(state, record, format_version))
             case FederationRecord():
                 return Outcome(federations.apply_creation(state, changes, record, format_version))
+            case ExtensionRecord():
+                return Outcome(extensions.apply_extension(state, changes, record))
             case DeletionRecord():
                 return Outcome(federations.apply_deletion(state, record))
             case SettingsRecord():

@@ -5,8 +5,9 @@ payload is *converted* to another shape by dropping values, or by adding them as
 specifies the conversion, and journal/extensions.md compares the designs.
 """
 
+import itertools
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -22,6 +23,7 @@ from fedkin.protocol.int8 import (
     create_schema,
 )
 from fedkin.protocol.messages import Shape
+from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import (
     Buffer,
     Bytes,
@@ -76,37 +78,43 @@ class Conversion:
     """Converts payloads from one shape to another."""
 
     def __init__(self, source: Schema, target: Schema, target_initial: Parameters) -> None:
-        self._unchanged = np.zeros(target.size_bytes, np.uint8)
+        self.unchanged = np.zeros(target.size_bytes, np.uint8)
         """The payload of the initial parameters."""
-        for name, array in target.unpack(self._unchanged).items():
+        for name, array in target.unpack(self.unchanged).items():
             array[...] = target_initial.get(name, 0)
-        source_ranges, target_ranges = _locate_tensors(source), _locate_tensors(target)
-        self._copies: list[tuple[int, int, int]] = []
-        for name, (start, size) in target_ranges.items():
-            if name in source_ranges:
-                self._add_copy(start, source_ranges[name][0], min(size, source_ranges[name][1]))
-        self._mask_offsets, self._masks = np.zeros(0, np.int64), np.zeros(0, np.uint8)
+        self.ranges: list[tuple[int, int, int, bool]] = []
+        """They cover the result: the offset, the source's, the size, and whether that is `unchanged`."""
+        source_ranges = _locate_tensors(source)
+        for name, (start, size) in _locate_tensors(target).items():
+            source_start, source_size = source_ranges.get(name, (0, 0))
+            self._add_range(start, source_start, min(size, source_size), is_added=False)
+            self._add_range(start + source_size, start + source_size, size - source_size, is_added=True)
+        self.mask_offsets, self.masks = np.zeros(0, np.int64), np.zeros(0, np.uint8)
         if isinstance(source, Int8Schema) and isinstance(target, Int8Schema):
             self._prepare_blocks(source, target, target_initial)
 
     def convert_payload(self, payload: Bytes) -> Bytes:
-        converted = self._unchanged.copy()
-        for start, source_start, size in self._copies:
-            converted[start : start + size] = payload[source_start : source_start + size]
-        converted[self._mask_offsets] &= self._masks
+        converted = np.concatenate(
+            [
+                (self.unchanged if is_added else payload)[start:][:size]
+                for _, start, size, is_added in self.ranges
+            ]
+        )
+        converted[self.mask_offsets] &= self.masks
         return converted
 
-    def _add_copy(self, start: int, source_start: int, size: int) -> None:
-        for last_start, last_source_start, last_size in self._copies[-1:]:
-            if (last_start + last_size, last_source_start + last_size) == (start, source_start):
-                self._copies[-1] = last_start, last_source_start, last_size + size
-                return
-        self._copies.append((start, source_start, size))
+    def _add_range(self, start: int, source_start: int, size: int, *, is_added: bool) -> None:
+        if size <= 0:
+            return
+        if self.ranges and (last := self.ranges[-1])[3] == is_added and last[1] + last[2] == source_start:
+            self.ranges[-1] = last[0], last[1], last[2] + size, is_added
+        else:
+            self.ranges.append((start, source_start, size, is_added))
 
     def _prepare_blocks(self, source: Int8Schema, target: Int8Schema, initial: Parameters) -> None:
         """A shared block loses its dropped levels, and a flag that added values contradict."""
         source_counts = {each.spec.name: math.prod(each.spec.shape) for each in source.encoded_tensors}
-        blocks, masks = target.view_blocks(self._unchanged), dict[int, int]()
+        blocks, masks = target.view_blocks(self.unchanged), dict[int, int]()
         for spec, block_range, _ in target.encoded_tensors:
             values, source_count = initial[spec.name].reshape(-1), source_counts.get(spec.name, 0)
             block_index, column = divmod(min(len(values), source_count), VALUES_PER_BLOCK)
@@ -119,8 +127,8 @@ class Conversion:
                 blocks[block_range, 1] = NON_NEGATIVE_FLAG
             elif column:
                 masks[block_start + 1] = NON_NEGATIVE_FLAG - 1
-        self._mask_offsets = np.array(list(masks), np.int64)
-        self._masks = np.array(list(masks.values()), np.uint8)
+        self.mask_offsets = np.array(list(masks), np.int64)
+        self.masks = np.array(list(masks.values()), np.uint8)
 
 
 class Shapes:
@@ -138,9 +146,8 @@ class Shapes:
     def get_schema(self, index: int) -> Schema:
         if schema := self._schemas.get(index):
             return schema
-        schema = Schema(self.descriptions[index].tensors)
-        if self._encoding != "float32":
-            schema = create_schema(self._encoding, schema, self.get_initial_payload(index))
+        declared = Schema(self.descriptions[index].tensors)
+        schema = create_schema(self._encoding, declared, self.get_initial_payload(index))
         return self._schemas.setdefault(index, schema)
 
     def get_initial_payload(self, index: int) -> Bytes:
@@ -162,14 +169,24 @@ class Shapes:
         digests = [each.initial_digest for each in self.descriptions]
         return digests.index(initial_digest) if initial_digest in digests else None
 
+    def get_conversion(self, source_index: int, target_index: int) -> Conversion:
+        if conversion := self._conversions.get(key := (source_index, target_index)):
+            return conversion
+        schemas = self.get_schema(source_index), self.get_schema(target_index)
+        return self._conversions.setdefault(
+            key, Conversion(*schemas, self.get_initial_parameters(target_index))
+        )
+
     def convert_payload(self, payload: Bytes, source_index: int, target_index: int) -> Bytes:
         if source_index == target_index:
             return payload
-        if not (conversion := self._conversions.get(key := (source_index, target_index))):
-            schemas = self.get_schema(source_index), self.get_schema(target_index)
-            conversion = Conversion(*schemas, self.get_initial_parameters(target_index))
-            self._conversions[key] = conversion
-        return conversion.convert_payload(payload)
+        return self.get_conversion(source_index, target_index).convert_payload(payload)
+
+    def blend_inputs(self, inputs: Iterator[tuple[int, Bytes]], weights: Sequence[float]) -> Bytes:
+        """`blend_payloads` for pairs of a shape index and a payload. The model has the first one's shape."""
+        target_index, first = next(inputs)
+        others = (self.convert_payload(payload, index, target_index) for index, payload in inputs)
+        return blend_payloads(self.get_schema(target_index), itertools.chain([first], others), weights)
 
     def parse_body(self, body: Buffer) -> tuple[int, Bytes]:
         """Return the shape index and the payload of a safetensors body. See `Schema.parse_body`."""

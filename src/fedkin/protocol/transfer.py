@@ -11,7 +11,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
-from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Phase, Receipt
+from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Phase, Receipt, Shape
 from fedkin.protocol.schema import TensorSpec
 
 MSGPACK_TYPE = "application/vnd.msgpack"
@@ -119,6 +119,7 @@ class ExportDefinition(Struct, frozen=True):
     origin_id: Annotated[str, Meta(max_length=64)] = ""
     branches: list[Branch] = []
     base: ExportBase | None = None
+    earlier_shapes: list[Shape] = []
 
 
 class ExportCursor(Struct, frozen=True):
@@ -148,6 +149,7 @@ class ExportedUpload(Struct, frozen=True, array_like=True, gc=False):
     """If not 0, the sequences from this one to below its own were unused when the upload was applied."""
     expiry_age_s: Age = 0
     """If its bytes have expired, its least age, by which its receipt expires."""
+    shape_index: Annotated[int, Meta(ge=0)] = 0
 
 
 class ExportSummary(Struct, frozen=True):
@@ -168,6 +170,8 @@ class ExportSummary(Struct, frozen=True):
     """The export has the receipts of all uploads after this round. None before release 0.5.0."""
     credential_time_ms: Counter = 0
     """See `PhaseStatus`. After a restore it is later than every client's."""
+    extension_count: Counter = 0
+    """The rows belong to a definition with this many `earlier_shapes`."""
 
 
 class PageRows(Struct, frozen=True):

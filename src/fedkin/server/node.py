@@ -70,6 +70,7 @@ from fedkin.server.state.stale_reads import StaleReadTracker
 from fedkin.server.state.storage_usage import StorageUsage, get_disk_usage
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
+from fedkin.server.sync.mixed_blender import MixedBlender
 from fedkin.server.upgrade.chain_layout import ReadParts, read_chain_payloads
 from fedkin.server.upgrade.old_segments import OldSegments
 from fedkin.server.upgrade.space_check import SPACE_CHANNEL_NAME, send_estimate
@@ -125,7 +126,9 @@ class Node:
         self.conversion = Conversion(context, self._catch_up, self.caches)
         self.stand_ins = StandIns(context, self.reader, self.caches.max_bytes)
         holder = self._holder = Holder(context, self.caches, self._catch_up)
-        self._links = Links(peers, holder, max(1, len(os.sched_getaffinity(0)) // 2), self.stand_ins)
+        mixed_blender = MixedBlender(context, self.reader, self.caches.cache)
+        thread_count = max(1, len(os.sched_getaffinity(0)) // 2)
+        self._links = Links(peers, holder, thread_count, self.stand_ins, mixed_blender)
         self.coordinator = Coordinator(context, self._links)
         history = HistoryFinder(context)
         lineages = LineageCheck(context, self.reader, history)

@@ -14,7 +14,6 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.http.event_loop import run_blocking
 from fedkin.client.http.transport import Request, Response, Transport, decode_json
-from fedkin.client.model import parse_model
 from fedkin.protocol.admin import (
     ALL_UPLOADS,
     MAX_CLIENT_PAGE_SIZE,
@@ -45,7 +44,8 @@ from fedkin.protocol.messages import (
     ModelInfo,
 )
 from fedkin.protocol.names import validate_name
-from fedkin.protocol.schema import Parameters, Schema, load_parameters
+from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
+from fedkin.protocol.shapes import Shapes
 from fedkin.protocol.tokens import NAMED_TOKEN_PREFIX
 from fedkin.protocol.transfer import MSGPACK_TYPE, BackupNotice, PhaseChange, PhaseStatus, get_cluster_id
 from fedkin.protocol.usage import FederationUsage
@@ -87,7 +87,7 @@ class AdminApi:
         self.endpoints = list(endpoints)
         self.ca_certificate = ca_certificate
         self._on_outage = on_outage
-        self._schemas: dict[str, Schema] = {}
+        self._shapes: dict[str, Shapes] = {}
         self._transport = Transport(
             endpoints,
             admin_token,
@@ -323,8 +323,8 @@ class AdminApi:
         tensors = self.get_stored_upload(federation, client_id, sequence)
         if not any(name.startswith(BLOCKS_PREFIX) for name in tensors):
             return tensors
-        schema = self.get_schema(federation, client_id)
-        return schema.decode(schema.pack(tensors))
+        index, payload = (shapes := self.get_shapes(federation)).pack_tensors(tensors)
+        return shapes.get_schema(index).decode(payload)
 
     def get_stored_upload(self, federation: str, client_id: str, sequence: int) -> Parameters:
         """Return the tensors of a retained upload in the federation's encoding."""
@@ -333,14 +333,17 @@ class AdminApi:
         )
         return load_parameters(bytes(response.body))
 
-    def get_schema(self, federation: str, client_id: str) -> Schema:
-        """Return the schema of the federation's payloads. `client_id` is any of its clients."""
-        if federation not in self._schemas:
-            request = Request("GET", f"{get_path(federation, client_id)}/initial-model")
-            _, self._schemas[federation] = self._send_request(
-                request, lambda response: parse_model(response.body, client_id, None)
-            )
-        return self._schemas[federation]
+    def get_shapes(self, federation: str) -> Shapes:
+        """Return the schemas of the federation's payloads."""
+        while True:
+            info = self.get_federation(federation)
+            if (shapes := self._shapes.get(federation)) and shapes.descriptions == info.list_shapes():
+                return shapes
+            parameters = self.get_initial_parameters(federation)
+            payload = Schema.from_parameters(parameters).pack(parameters)
+            if compute_digest(payload) == info.initial_digest:  # Otherwise it was extended in between.
+                self._shapes[federation] = Shapes(info.settings.encoding, info.list_shapes(), payload)
+                return self._shapes[federation]
 
     def verify_uploads(
         self, after_upload_id: int = 0, limit: int = 100, shard: Shard = ALL_UPLOADS

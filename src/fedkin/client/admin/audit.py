@@ -10,8 +10,8 @@ from fedkin.client.admin.client import AdminClient
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ExpiredError, NotFoundError
 from fedkin.protocol.messages import FragmentReport, ModelInfo
-from fedkin.protocol.reference_blend import blend_payloads
-from fedkin.protocol.schema import Bytes, Schema, compute_digest
+from fedkin.protocol.schema import Bytes, compute_digest
+from fedkin.protocol.shapes import Shapes
 
 WEIGHT_SUM_TOLERANCE = 1e-6
 MAX_LISTED_FAILURES = 100
@@ -42,15 +42,14 @@ def audit_model(
     admin: AdminClient, federation: str, client_id: str, version: int | None = None
 ) -> ModelAudit:
     """Recompute a version, by default the current one. Raises `ExpiredError` if it is no longer retained."""
-    info = admin.get_federation(federation)
     if version is None:
         version = admin.get_client_status(federation, client_id).version
     model = admin.get_lineage(federation, client_id, version)
-    digest, problems = info.initial_digest, list[str]()
     if model.lineage:
-        is_encoded = info.settings.encoding != "float32"
-        schema = admin.get_schema(federation, client_id) if is_encoded else Schema(info.tensors)
-        digest, problems = _recompute_digest(admin, federation, schema, model)
+        digest, problems = _recompute_digest(admin, federation, admin.get_shapes(federation), model)
+    else:
+        digests = [shape.initial_digest for shape in admin.get_federation(federation).list_shapes()]
+        digest, problems = model.digest if model.digest in digests else digests[-1], []
     if digest != model.digest:
         problems.append(f"the inputs give digest {digest}, expected {model.digest}")
     problems += _compare_source(admin, federation, model)
@@ -115,7 +114,7 @@ def _compare_source(admin: AdminClient, federation: str, model: ModelInfo) -> li
 
 
 def _recompute_digest(
-    admin: AdminClient, federation: str, schema: Schema, model: ModelInfo
+    admin: AdminClient, federation: str, shapes: Shapes, model: ModelInfo
 ) -> tuple[str, list[str]]:
     problems = []
     weights = [entry.weight for entry in model.lineage]
@@ -124,11 +123,11 @@ def _recompute_digest(
     if model.lineage[0].client_id != model.client_id and not model.replacement:
         return "", [*problems, f"the first input is not an upload of {model.client_id}"]
 
-    def fetch_payloads() -> Iterator[Bytes]:
+    def fetch_payloads() -> Iterator[tuple[int, Bytes]]:
         for entry in model.lineage:
             name = f"upload {entry.sequence} of {entry.client_id}"
             try:
-                payload = schema.pack(admin.get_stored_upload(federation, entry.client_id, entry.sequence))
+                tensors = admin.get_stored_upload(federation, entry.client_id, entry.sequence)
             except NotFoundError as error:
                 raise NotFoundError(f"{name} does not exist") from error
             except ExpiredError as error:
@@ -136,11 +135,12 @@ def _recompute_digest(
                     f"version {model.version} cannot be recomputed: "
                     f"{name} is older than upload_retention_s, or erased"
                 ) from error
+            shape_index, payload = shapes.pack_tensors(tensors)
             if (digest := compute_digest(payload)) != entry.digest:
                 problems.append(f"{name} has digest {digest}, expected {entry.digest}")
-            yield payload
+            yield shape_index, payload
 
     try:
-        return compute_digest(blend_payloads(schema, fetch_payloads(), weights)), problems
+        return compute_digest(shapes.blend_inputs(fetch_payloads(), weights)), problems
     except NotFoundError as error:
         return "", [*problems, str(error)]

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, Self
 
 import msgspec
+from numpy.typing import ArrayLike
 
 from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, add_query, create_json_request, get_path
@@ -31,6 +32,7 @@ from fedkin.protocol.messages import (
 )
 from fedkin.protocol.names import generate_token, hash_token
 from fedkin.protocol.replacement import PartitionUpdate
+from fedkin.protocol.schema import Schema
 
 
 class AdminClient(TokenApi, ReplacementApi):
@@ -95,6 +97,21 @@ class AdminClient(TokenApi, ReplacementApi):
         federation = self._fetch_message(create_json_request("PATCH", path, message), FederationInfo)
         self.wait_for_changes(name, invalidates_tokens=False)
         return federation
+
+    def extend_federation(self, name: str, parameters: Mapping[str, ArrayLike]) -> FederationInfo:
+        """Add tensors, and rows along their first axis. `parameters` is the whole larger model.
+
+        It gives the initial values of what is added. If the federation has that shape, nothing changes.
+        """
+        schema, status = Schema.from_parameters(parameters), self.get_phase(name)
+        path = add_query(
+            f"{get_path(name)}/parameters",
+            history_id=status.history_id,
+            generation=status.settings_generation,
+        )
+        return self._fetch_message(
+            Request("PUT", path, [schema.header, schema.pack(parameters)]), FederationInfo
+        )
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""

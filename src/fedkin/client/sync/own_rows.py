@@ -19,6 +19,7 @@ from fedkin.client.sync.staged_file import StagedFile
 from fedkin.client.sync.state import StateDirectory
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
+from fedkin.protocol.shapes import fill_parameters
 
 FORMAT_VERSION = 2
 _PREVIOUS_KEY = f"{FORMAT_VERSION} previous"
@@ -74,8 +75,11 @@ class OwnRows:
         def write_file() -> None:
             tensors = {}
             for name, previous in _read_tensors(self._previous_path, _PREVIOUS_KEY).items():
-                if name in upload:
-                    tensors[f"previous/{name}"], tensors[f"upload/{name}"] = previous, upload[name]
+                if name in upload:  # Rows that an extension has added count as untrained.
+                    tensors[f"previous/{name}"] = fill_parameters({name: previous}, {name: upload[name]})[
+                        name
+                    ]
+                    tensors[f"upload/{name}"] = upload[name]
             content = _encode_tensors(tensors, f"{FORMAT_VERSION} {digest}")
             self._file.stage(sequence, acknowledged_sequence, lambda file: file.write(content))
 
@@ -100,7 +104,7 @@ class OwnRows:
 
         if embeddings := _select_embeddings(blend):
             await self._directory.run_write(update_files)
-        return dataclasses.replace(model, replaced_tensors=blend)
+        return dataclasses.replace(model, replaced_tensors=model.replaced_tensors or blend)
 
     def _replace_rows(self, model: Model) -> None:
         stored = _read_tensors(self._file.path, f"{FORMAT_VERSION} {model.lineage[0].digest}")
@@ -108,8 +112,9 @@ class OwnRows:
         stored = stored or _read_tensors(self._file.path, f"1 {model.version} {model.digest}")
         for name, array in _select_embeddings(model.parameters).items():
             if (upload := stored.get(f"upload/{name}")) is not None:
-                mask = find_own_rows(stored[f"previous/{name}"], upload, array)
-                array[mask] = upload[mask]
+                count = min(len(upload), len(array))  # The upload may have another shape.
+                mask = find_own_rows(stored[f"previous/{name}"][:count], upload[:count], array[:count])
+                array[:count][mask] = upload[:count][mask]
             elif f"mask/{name}" in stored:
                 array[stored[f"mask/{name}"]] = stored[f"rows/{name}"]
 

@@ -10,6 +10,7 @@ from fedkin.client.model import Model
 from fedkin.client.sync.base_file import BaseFile
 from fedkin.client.sync.following import FollowingTransport
 from fedkin.client.sync.model_cache import ModelCache
+from fedkin.client.sync.shapes import ShapeLoader
 from fedkin.client.sync.state import StateDirectory
 from fedkin.client.sync.verification import (
     check_status,
@@ -18,7 +19,6 @@ from fedkin.client.sync.verification import (
     parse_current_model,
 )
 from fedkin.protocol.errors import (
-    EncodingRequiredError,
     ExpiredError,
     FedkinError,
     NotFoundError,
@@ -49,6 +49,7 @@ class ClusterReader:
         self.transport, self.directory = transport, directory
         self.path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}"
         self._token_digest = compute_digest(credentials.token.encode())[:32]
+        self.shapes = ShapeLoader(transport, directory, self.path)
         self._model_cache = ModelCache(directory)
         self._returned_version: int | None = None
         self.base_file = BaseFile(directory)
@@ -111,7 +112,8 @@ class ClusterReader:
 
     async def read_version(self, version: int) -> Model:
         """Return a retained version. It changes neither the version floor nor the base of the next upload."""
-        await self.load_schema()
+        if not self.directory.state.tensors:  # The current model decides the own shape.
+            await self.read_model(is_returned=False)
 
         def parse_response(response: Response) -> Model:
             model, _ = parse_any_version(self.directory, response.body)
@@ -120,7 +122,7 @@ class ClusterReader:
             return model
 
         request = Request("GET", path := f"{self.path}/models/{version:d}", range_path=path)
-        return await self.transport.send(request, parse_response)
+        return await self.shapes.request_model(request, parse_response)
 
     async def fetch_model(self, allows_stale: bool = True) -> ReceivedModel:
         # The floor of a restored directory may be below a version that the caller has received.
@@ -139,11 +141,7 @@ class ClusterReader:
                 return ReceivedModel(model, cached[1], None)
             return ReceivedModel(*parse_current_model(self.directory, response.body), response.body)
 
-        try:
-            return await self.transport.send(request, parse_response)
-        except EncodingRequiredError:
-            await self._fetch_schema()
-            return await self.transport.send(request, parse_response)
+        return await self.shapes.request_model(request, parse_response)
 
     async def save_model(self, received: ReceivedModel, is_returned: bool = True, **changes: Any) -> Model:
         """Raise the version floor, together with `changes`, before the caller can change the arrays.
@@ -170,9 +168,6 @@ class ClusterReader:
             self.base_file.save_model(received.body)
         return model
 
-    async def load_schema(self) -> Schema:
-        return self.directory.load_schema() or await self._fetch_schema()
-
     async def _verify_federation(self, timeout_s: float | None) -> dict[str, object]:
         """Return the changes of the state. Another federation has another token, which starts this check."""
         state = self.directory.state
@@ -185,6 +180,10 @@ class ClusterReader:
             if expected is not None:
                 with suppress(ExpiredError, NotFoundError):  # The retention or a restore has removed it.
                     info = await self.fetch_model_info(version, timeout_s)
+                    if version == 0 and info.digest != expected:
+                        shapes = await self.shapes.fetch_shapes(timeout_s)
+                        if any(shape.initial_digest == expected for shape in shapes):
+                            continue
                     check_version_digest(self.directory, version, info.digest, expected)
         changes: dict[str, object] = {"token_digest": self._token_digest}
         if state.format_version == 1 and not state.acknowledged_sequence:
@@ -197,12 +196,3 @@ class ClusterReader:
             return parse_current_model(self.directory, self._model_cache.read_body())
         except FedkinError:
             return None
-
-    async def _fetch_schema(self) -> Schema:
-        """Download and save the initial parameters, which an encoded payload is relative to."""
-        request = Request("GET", path := f"{self.path}/initial-model", range_path=path)
-        model, schema = await self.transport.send(
-            request, lambda response: parse_any_version(self.directory, response.body)
-        )
-        await self.directory.save_schema(schema, version_0_digest=model.digest)
-        return schema

@@ -20,6 +20,7 @@ from fedkin.protocol.files import create_directory, remove_temporary_files, writ
 from fedkin.protocol.int8 import INITIAL_DIGEST_KEY, Int8Schema
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import Bytes, Schema, TensorSpec, compute_digest, view_bytes
+from fedkin.protocol.shapes import Shapes
 
 FORMAT_VERSION: Final = 4
 OUTBOX_NAME = "outbox.bin"
@@ -72,7 +73,7 @@ class ClientState(msgspec.Struct, frozen=True, kw_only=True):
     """The version floor: the highest version returned to the caller."""
     version_digest: str | None = None
     tensors: tuple[TensorSpec, ...] = ()
-    """As declared."""
+    """The client's own shape, as declared. A pending upload always has it."""
     initial_digest: str | None = None
     """Digest of `initial.bin`, if the federation's encoding is `int8`."""
     uploads: tuple[UploadEntry, ...] = ()
@@ -118,6 +119,8 @@ class StateDirectory:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._write: Future[Any] | None = None
         self._schema: Schema | None = None
+        self.shapes: Shapes | None = None
+        """All shapes of the federation, once this process has needed another than its own."""
         with self.translate_os_errors():
             create_directory(self.path, 0o700)
         self.state = self._read_state()
@@ -238,10 +241,16 @@ class StateDirectory:
         identity = tuple(schema.declared.tensors), schema.metadata.get(INITIAL_DIGEST_KEY)
         return not self.state.tensors or (self.state.tensors, self.state.initial_digest) == identity
 
+    def find_own_index(self, shapes: Shapes) -> int | None:
+        for index, shape in enumerate(shapes.descriptions):
+            if tuple(shape.tensors) == self.state.tensors and self.is_compatible(shapes.get_schema(index)):
+                return index
+        return None
+
     async def save_schema(self, schema: Schema, **changes: object) -> None:
-        """Like `update`, and record a compatible `schema`."""
+        """Like `update`, and record `schema` as the own shape."""
         changes["tensors"] = tuple(schema.declared.tensors)
-        if isinstance(schema, Int8Schema) and self.load_schema() is None:
+        if isinstance(schema, Int8Schema) and not (self.load_schema() and self.is_compatible(schema)):
             changes |= {"initial_digest": schema.initial_digest}
             state = msgspec.structs.replace(self.state, **changes)
             await self._commit_state(state, schema.initial_payload, "initial.bin")

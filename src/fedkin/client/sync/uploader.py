@@ -13,6 +13,7 @@ from fedkin.client.schemas import get_schema
 from fedkin.client.sync.keys import KeyConflictError, UploadKey, compute_key_digest
 from fedkin.client.sync.own_rows import OwnRows
 from fedkin.client.sync.reader import ClusterReader, ReceivedModel
+from fedkin.client.sync.shapes import infer_schema
 from fedkin.client.sync.state import UploadEntry
 from fedkin.client.sync.verification import check_receipt, parse_current_model
 from fedkin.protocol.differences import encode_difference
@@ -94,6 +95,13 @@ class Uploader:
         except ExpiredError as error:
             raise OutcomeUnknownError(f"{error}. Call again to continue without it") from error
 
+    async def select_shape(self, parameters: Parameters | None) -> Schema:
+        """Make the shape of `parameters`, or the newest one, the client's own, and return it."""
+        if schema := await self._reader.shapes.find_other_schema(parameters):
+            await self.complete_pending_upload()
+            await self._directory.save_schema(schema)
+        return await self._reader.shapes.load_schema()
+
     async def _deliver_parameters(
         self,
         parameters: Parameters,
@@ -104,13 +112,14 @@ class Uploader:
     ) -> UploadResult:
         directory, reader, key_digest = self._directory, self._reader, compute_key_digest(key)
         if schema := directory.load_schema():
-            schema.declared.encode(parameters, "", 0)  # Invalid parameters need no cluster to be refused.
+            # Parameters that no shape could accept need no cluster to be refused.
+            infer_schema(schema.declared, parameters).encode(parameters, "", 0)
         self._is_status_outdated = reader.is_reconciled
         if not reader.is_reconciled:
             await reader.reconcile_state()
         if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
             await self._own_rows.restore_rows(await reader.read_model(is_returned=False))
-        schema = await reader.load_schema()
+        schema = await self.select_shape(parameters)
         entry = self._find_earlier_upload(parameters, key)
         if entry and key_digest and entry.key_digest is None:
             entry = await self._assign_key(entry, key_digest)
@@ -149,7 +158,9 @@ class Uploader:
         if not entries or not state.tensors:
             return None
         schema = self._directory.load_schema()
-        parameter_digest = _compute_parameter_digest(schema or get_schema(state.tensors), parameters)
+        parameter_digest = _compute_parameter_digest(
+            infer_schema(get_schema(state.tensors), parameters), parameters
+        )
         for entry in reversed(entries):
             if entry.parameter_digest == parameter_digest:
                 return entry
@@ -217,7 +228,7 @@ class Uploader:
         self, entry: UploadEntry, payload: Bytes, returns_model: bool, is_retry: bool
     ) -> UploadResult:
         path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
-        body = (await self._reader.load_schema()).header, payload
+        body = (await self._reader.shapes.load_schema()).header, payload
         request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest, is_resumable=True)
         request.base_version = entry.base_version
         request.range_path = f"{self._reader.path}/model" if returns_model else None
@@ -244,7 +255,7 @@ class Uploader:
             return check_receipt(self._directory, entry, received.model.receipt), received
 
         try:
-            receipt, received = await self._reader.transport.send(request, parse_response)
+            receipt, received = await self._reader.shapes.request_model(request, parse_response)
         except ModelPendingError as error:
             receipt, received = check_receipt(self._directory, entry, error.receipt), None
         except SequenceConflictError:
@@ -271,7 +282,7 @@ class Uploader:
                 return receipt, None
             path = f"{self._reader.path}/model"
             try:  # Without `min_version`, no node answers with a stale model.
-                received = await self._reader.transport.send(
+                received = await self._reader.shapes.request_model(
                     Request("GET", path, range_path=path, base=self._reader.base_file.load_base()),
                     lambda response: self._parse_model(entry, response),
                 )

@@ -76,7 +76,7 @@ class BackupChecker:
                 raise ValueError("its backfill precedes its last page")
             match frame:
                 case ExportDefinition():
-                    self.definition, self._schema = frame, check_export_definition(frame)
+                    self.definition, self._shapes = frame, check_export_definition(frame)
                 case UploadBatch():
                     self._add_batch(frame)
                 case PageRows():
@@ -170,7 +170,7 @@ class BackupChecker:
             self._get_base().after_upload_id < first_id and last_id <= self._get_base().upload_id
         ):
             raise ValueError(f"the uploads {first_id} to {last_id} are outside its base")
-        check_batch(self._schema, batch)
+        check_batch(self._shapes, batch)
         for upload in batch.uploads:
             if upload.upload_id in self._required:
                 raise ValueError(f"upload {upload.upload_id} is repeated")

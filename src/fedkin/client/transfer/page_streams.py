@@ -14,6 +14,7 @@ from fedkin.client.admin import AdminClient
 from fedkin.client.admin.api import add_query
 from fedkin.client.transfer.backlog import MAX_STALL_COUNT, Backlog
 from fedkin.client.transfer.backup_file import Frame
+from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (
     FIRST_MODEL_KEY,
@@ -56,6 +57,10 @@ class ExportStream:
         page = self._admin.send_transfer_message(
             "POST", self.definition.name, "export/pages", cursor, ExportPage
         )
+        if page.rows.summary.extension_count != len(self.definition.earlier_shapes):
+            raise ConflictError(
+                f"federation {self.definition.name!r} was extended meanwhile: repeat the command"
+            )
         is_complete = page.rows.is_complete
         for batch in self._read_batches(self.splitter.split_page(page)):
             is_complete &= batch.has_all_payloads()

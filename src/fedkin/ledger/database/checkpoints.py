@@ -44,6 +44,7 @@ class Checkpoint(NamedTuple):
     """Not encoded, because they are large and nearly always stored already."""
     deleted_federations: list[str]
     imported_names: list[str]
+    extended_names: list[str]
     history: HistoryUpdate
     level: int
     removed_audit_ids: list[int]
@@ -63,6 +64,7 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
         [each.definition for each in federations],
         state.cluster.deleted_federations.copy(),
         list(changes.imported_names),
+        list(changes.extended_names),
         create_history_update(state, changes),
         state.cluster.level,
         [key for key in changes.audit_entry_ids if key not in audit_rows],
@@ -75,6 +77,9 @@ def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None
     stored_names = set(_read_names(writer))
     for name in stored_names.intersection(checkpoint.imported_names + checkpoint.deleted_federations):
         writer.execute("DELETE FROM federations WHERE name = ?", (name,))
+        writer.execute("DELETE FROM definitions WHERE name = ?", (name,))
+        stored_names.remove(name)
+    for name in stored_names.intersection(checkpoint.extended_names):
         writer.execute("DELETE FROM definitions WHERE name = ?", (name,))
         stored_names.remove(name)
     writer.executemany(

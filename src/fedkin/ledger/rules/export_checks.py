@@ -20,7 +20,8 @@ from fedkin.ledger.rules.validation import (
 from fedkin.ledger.state import ClientRow, Model
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.names import validate_name, validate_sequence
-from fedkin.protocol.schema import Schema, compute_digest
+from fedkin.protocol.schema import compute_digest
+from fedkin.protocol.shapes import Shapes
 from fedkin.protocol.transfer import (
     MAX_BATCH_PAYLOAD_BYTES,
     ExportDefinition,
@@ -34,19 +35,20 @@ _MAX_ROW_BYTES = 64 * 2**10
 _MAX_WEIGHT_SUM_ERROR = 1e-3
 
 
-def check_export_definition(definition: ExportDefinition) -> Schema:
-    """Return the schema of the payloads. All functions here raise one of `VALIDATION_ERRORS`."""
+def check_export_definition(definition: ExportDefinition) -> Shapes:
+    """Return the schemas of the payloads. All functions here raise one of `VALIDATION_ERRORS`."""
     validate_name("federation", definition.name)
     if not definition.source_id:
         raise ValueError("source_id is empty")
-    schema = check_definition(definition.tensors, definition.initial_payload, definition.settings)
-    schema.declared.check_finite(definition.initial_payload)
-    return schema
+    payload = definition.initial_payload
+    shapes = check_definition(definition.tensors, payload, definition.settings, definition.earlier_shapes)
+    shapes.get_schema(shapes.newest_index).declared.check_finite(payload)
+    return shapes
 
 
-def check_batch(schema: Schema, batch: UploadBatch) -> None:
+def check_batch(shapes: Shapes, batch: UploadBatch) -> None:
     if (count := sum(map(bool, batch.payloads.values()))) > max(
-        1, MAX_BATCH_PAYLOAD_BYTES // schema.size_bytes
+        1, MAX_BATCH_PAYLOAD_BYTES // shapes.get_schema(0).size_bytes
     ):
         raise ValueError(f"the {count} payloads of a batch exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
     previous_id = batch.after_upload_id
@@ -61,7 +63,9 @@ def check_batch(schema: Schema, batch: UploadBatch) -> None:
         previous_id = upload.upload_id
         if (payload := batch.payloads.get(upload.upload_id)) is None:
             continue
-        if len(payload) != schema.size_bytes:
+        if upload.shape_index > shapes.newest_index:
+            raise ValueError(f"a payload has shape {upload.shape_index}, expected 0 to {shapes.newest_index}")
+        if len(payload) != (schema := shapes.get_schema(upload.shape_index)).size_bytes:
             raise ValueError(f"a payload has {len(payload)} bytes, expected {schema.size_bytes}")
         if compute_digest(payload) != receipt.digest:
             raise ValueError(

@@ -19,6 +19,7 @@ from fedkin.ledger.state import (
     InitialChunks,
     LedgerState,
 )
+from fedkin.protocol.messages import Shape
 from fedkin.protocol.schema import TensorSpec, compute_digest
 
 _MAX_PENDING_BYTES = 512 * 2**20
@@ -50,12 +51,17 @@ def apply_creation(
     if record.max_federation_count and len(state.federations) >= record.max_federation_count:
         return Verdict.LIMIT_REACHED
     content = b"".join(chunks[offset] for offset in sorted(chunks))
-    tensor_list, payload = content[: record.tensor_list_bytes], content[record.tensor_list_bytes :]
+    head_bytes = record.tensor_list_bytes + record.shape_list_bytes
+    tensor_list, payload = content[: record.tensor_list_bytes], content[head_bytes:]
     if compute_digest(payload) != record.initial_digest:
         return Verdict.ATTEMPT_EXPIRED
     tensors = msgspec.msgpack.decode(tensor_list, type=list[TensorSpec]) if tensor_list else record.tensors
-    check_definition(tensors, payload, record.settings)
-    definition = FederationDefinition(record.name, tensors, record.initial_digest, payload)
+    shape_list = content[record.tensor_list_bytes : head_bytes]
+    shapes = msgspec.msgpack.decode(shape_list, type=list[Shape]) if shape_list else []
+    check_definition(tensors, payload, record.settings, shapes)
+    definition = FederationDefinition(
+        record.name, tensors, record.initial_digest, payload, shapes, 0 if shapes else None
+    )
     federation = Federation(definition, record.settings)
     if record.source_id:
         is_name_reused = format_version >= 5 and record.name in state.cluster.deleted_federations

@@ -35,10 +35,10 @@ from fedkin.ledger.records import (
 )
 from fedkin.ledger.state import ClientRow, LedgerState, Model, Upload
 from fedkin.protocol.errors import InvalidRequestError
-from fedkin.protocol.int8 import create_schema
-from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.messages import FederationSettings, Shape
 from fedkin.protocol.names import MAX_SEQUENCE, validate_name, validate_sequence
-from fedkin.protocol.schema import Schema, TensorSpec
+from fedkin.protocol.schema import Buffer, Schema, TensorSpec, compute_digest
+from fedkin.protocol.shapes import MAX_SHAPE_COUNT, Shapes, check_extension
 from fedkin.protocol.statistics import match_statistic_patterns
 from fedkin.protocol.transfer import MAX_COUNTER, UnixTime
 
@@ -91,16 +91,32 @@ def check_counters(**counters: int) -> None:
             raise ValueError(f"{name} is {value}, expected 0 to {MAX_COUNTER}")
 
 
-def check_definition(tensors: list[TensorSpec], payload: bytes, settings: FederationSettings) -> Schema:
-    """Return the schema of the federation's payloads."""
+def check_definition(
+    tensors: list[TensorSpec],
+    payload: Buffer,
+    settings: FederationSettings,
+    earlier_shapes: Sequence[Shape] = (),
+) -> Shapes:
+    """Return the schemas of the federation's payloads."""
     validate_settings(settings)
-    declared = Schema(tensors)
-    if any(size < 0 for tensor in tensors for size in tensor.shape) or declared.size_bytes != len(payload):
+    if len(earlier_shapes) >= MAX_SHAPE_COUNT:
+        raise InvalidRequestError(f"a federation can be extended at most {MAX_SHAPE_COUNT - 1} times")
+    schemas = [*(Schema(each.tensors) for each in earlier_shapes), declared := Schema(tensors)]
+    sizes = (size for schema in schemas for tensor in schema.tensors for size in tensor.shape)
+    if min(sizes, default=0) < 0 or declared.size_bytes != len(payload):
         raise ValueError(f"the tensors do not describe the {len(payload)} bytes of the initial parameters")
-    if Schema.from_parameters(declared.unpack(payload)).tensors != declared.tensors:
-        raise ValueError("two tensors have the same name")
-    match_statistic_patterns(declared, settings.running_statistics or ())
-    return create_schema(settings.encoding, declared, payload)
+    for earlier, later in itertools.pairwise(schemas):
+        check_extension(earlier, later)
+    shapes = Shapes(settings.encoding, [*earlier_shapes, Shape(tensors, compute_digest(payload))], payload)
+    for index, (schema, shape) in enumerate(zip(schemas, shapes.descriptions, strict=True)):
+        initial = shapes.get_initial_payload(index)
+        if Schema.from_parameters(schema.unpack(initial)).tensors != schema.tensors:
+            raise ValueError("two tensors have the same name")
+        if index < shapes.newest_index and compute_digest(initial) != shape.initial_digest:
+            raise ValueError(f"the initial parameters differ from those of shape {index}")
+    match_statistic_patterns(schemas[0], settings.running_statistics or ())
+    shapes.get_schema(shapes.newest_index)  # Checks the size and the names.
+    return shapes
 
 
 def check_settings_change(current: FederationSettings, changed: FederationSettings) -> None:

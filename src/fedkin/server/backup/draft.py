@@ -67,6 +67,7 @@ class Draft:
             )
         self.manifest = Manifest(
             definition_name=await self.write_value("definition", replace(definition, base=None)),
+            extension_count=len(definition.earlier_shapes),
             started_at_s=self._context.state.cluster.clock_s,
             predecessor=predecessor,
             after_upload_id=base.after_upload_id if base else 0,
@@ -99,6 +100,10 @@ class Draft:
         cursor = replace(manifest.cursor, model_key=manifest.cursor.model_key or FIRST_MODEL_KEY)
         page = await self._exporter.read_page(self._name, cursor)
         self._exporter = self._catch_up_exporter  # Further pages must outpace the changes of the clients.
+        if page.rows.summary.extension_count > manifest.extension_count:
+            definition = await self._exporter.get_definition(self._name, needs_all_rows=False)
+            manifest.definition_name = await self.write_value("definition", replace(definition, base=None))
+            manifest.extension_count = len(definition.earlier_shapes)
         rows, splitter = page.rows, PageSplitter(cursor.upload_id, required_ids=set(manifest.required_ids))
         batches = splitter.split_page(page)
         required = await self._write_batches([each for each in batches if each.kind == "required"], [])

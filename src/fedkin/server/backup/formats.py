@@ -115,6 +115,8 @@ class Manifest(Struct, kw_only=True):
 
     format_version: Literal[1] = 1
     definition_name: ObjectName
+    extension_count: Counter = 0
+    """Of that definition."""
     history_id: str = ""
     started_at_s: float = 0.0
     """In ledger time."""

@@ -26,6 +26,12 @@ MAX_LISTED_NEIGHBOR_COUNT = 100
 _STEP_VERSION_COUNT = 32
 
 
+class VersionShapes(Struct, frozen=True):
+    shape_index: int
+    converted_count: int
+    """The inputs that have another shape."""
+
+
 class ModelSummary(Struct, frozen=True):
     model: ModelInfo
     signals: Signals
@@ -33,6 +39,8 @@ class ModelSummary(Struct, frozen=True):
     uploaded_at_s: float
     has_predecessor: bool
     """False for the oldest retained version, whose turnover is unknown."""
+    shapes: VersionShapes | None = None
+    """None unless the federation was extended, and the version's inputs are retained."""
 
 
 class ClientHistory(Struct, frozen=True):
@@ -84,10 +92,10 @@ class HistoryReader:
         previous_lineage: list[LineageEntry] = []
         for model in reversed(await self._list_models(max_version, limit)):
             if description := await self._describe_model(model):
-                info, time_s = description
+                info, time_s, shapes = description
                 signals = compute_signals(info.lineage, previous_lineage)
                 summaries.append(
-                    ModelSummary(info, signals, get_age_s(time_s), time_s, bool(previous_lineage))
+                    ModelSummary(info, signals, get_age_s(time_s), time_s, bool(previous_lineage), shapes)
                 )
                 previous_lineage = info.lineage
         return summaries[::-1]
@@ -150,16 +158,27 @@ class HistoryReader:
             await asyncio.sleep(STEP_PAUSE_S)
         return count, sample
 
-    async def _describe_model(self, model: Model) -> tuple[ModelInfo, float] | None:
-        """Return the version and its time, or None if it expired after it was listed."""
+    async def _describe_model(self, model: Model) -> tuple[ModelInfo, float, VersionShapes | None] | None:
+        """Return the version, its time and its shapes, or None if it expired after it was listed."""
         await asyncio.sleep(STEP_PAUSE_S)
         upload_ids = model.get_upload_ids()
         inputs = await lookups.find_uploads(self._replica, upload_ids, self._federation)
         if len(inputs) < len(upload_ids):
             return None
-        return describe_model(self._client, model, inputs), self._get_time_s(
-            model, inputs[upload_ids.index(max(upload_ids))]
+        return (
+            describe_model(self._client, model, inputs),
+            self._get_time_s(model, inputs[upload_ids.index(max(upload_ids))]),
+            self._describe_shapes(inputs),
         )
+
+    def _describe_shapes(self, inputs: list[Upload]) -> VersionShapes | None:
+        federation = self._replica.state.federations.get(self._federation)
+        if not (
+            federation and federation.definition.earlier_shapes and all(each.attempt_id for each in inputs)
+        ):
+            return None
+        indexes = [federation.definition.get_shape_index(each.attempt_id) for each in inputs]
+        return VersionShapes(indexes[0], len(indexes) - indexes.count(indexes[0]))
 
     def _get_time_s(self, model: Model, newest_input: Upload) -> float:
         """A number from a clock that was ahead must not date the versions of later uploads."""

@@ -21,7 +21,7 @@ from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.keys import create_keys, get_attempt_ids, get_tags
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE
-from fedkin.protocol.schema import Bytes
+from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.cache import SliceCache
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, Uploads
@@ -40,12 +40,13 @@ _LOADS = Counter("fedkin_slice_loads", "Slices that were read from this node's d
 
 
 class SliceFormat(NamedTuple):
-    """This node's slice of one federation in one layout."""
+    """This node's slice of one shape of a federation, in one layout."""
 
     program_address: int
     slice_size: int
     layout_tag: int
     program: Integers
+    schema: Schema
 
 
 class SliceCaches:
@@ -61,7 +62,7 @@ class SliceCaches:
         """Whether latest uploads may have reached the disk without passing through the cache."""
         self.shortfall_bytes = 0
         self._context = context
-        self._formats = WeakKeyDictionary[FederationRuntime, dict[tuple[int, int, int], SliceFormat]]()
+        self._formats = WeakKeyDictionary[FederationRuntime, dict[tuple[int, ...], SliceFormat]]()
         self._target_bytes = self.max_bytes
         self._deleted_count = self._scanned_put_count = 0
         self._erasure_count, self._erased_at, self._purged_position = 0, 0, 0
@@ -81,14 +82,19 @@ class SliceCaches:
         )
         return list({each.layout_tag: each for each in configurations if node < each.node_count}.values())
 
-    def get_format(self, runtime: FederationRuntime, configuration: Configuration) -> SliceFormat:
+    def get_format(
+        self, runtime: FederationRuntime, configuration: Configuration, shape_index: int
+    ) -> SliceFormat:
         slice_index = configuration.slice_by_node[self._context.config.node_index]
-        key = configuration.layout_tag, len(configuration.slice_by_node), slice_index
+        key = configuration.layout_tag, len(configuration.slice_by_node), slice_index, shape_index
         formats = self._formats.get(runtime) or self._formats.setdefault(runtime, {})
         if key not in formats:
-            size = FragmentCodec(configuration.grid, runtime.schema.size_bytes).slice_size
-            program = create_blend_program(runtime.schema, slice_index * size, size)
-            formats.setdefault(key, SliceFormat(program.ctypes.data, size, configuration.layout_tag, program))
+            schema = runtime.shapes.get_schema(shape_index)
+            size = FragmentCodec(configuration.grid, schema.size_bytes).slice_size
+            program = create_blend_program(schema, slice_index * size, size)
+            formats.setdefault(
+                key, SliceFormat(program.ctypes.data, size, configuration.layout_tag, program, schema)
+            )
         return formats[key]
 
     def load_slices(
@@ -119,8 +125,8 @@ class SliceCaches:
 
     async def warm_layout(self, configuration: Configuration) -> None:
         """Load this node's slice of all latest uploads, as far as they fit."""
-        for runtime, uploads in await asyncio.to_thread(self._list_uncached, configuration):
-            await asyncio.to_thread(self._warm_slices, runtime, configuration, uploads)
+        for batch in await asyncio.to_thread(self._list_uncached, configuration):
+            await asyncio.to_thread(self._warm_slices, *batch)
 
     def update_target(self) -> bool:
         """Derive the target size from the latest uploads. Return whether slices must leave in any case."""
@@ -128,7 +134,7 @@ class SliceCaches:
         for configuration in self.list_configurations():
             for runtime in list(self._context.registry.runtimes.values()):
                 if runtime.latest_count:
-                    size = self.get_format(runtime, configuration).slice_size
+                    size = self.get_format(runtime, configuration, runtime.shapes.newest_index).slice_size
                     latest_bytes += runtime.latest_count * size
                     max_slice_size = max(max_slice_size, size)
                     owners.add((runtime.federation_id, configuration.layout_tag))
@@ -198,28 +204,31 @@ class SliceCaches:
         is_known &= ids[groups] == entries["federation_id"]
         return is_known, (positions == latest) | (positions > latest) & (positions >= horizon)
 
-    def _list_uncached(self, configuration: Configuration) -> list[tuple[FederationRuntime, Uploads]]:
+    def _list_uncached(self, configuration: Configuration) -> list[tuple[int, SliceFormat, Uploads]]:
+        """Return batches, each with its federation id and its format."""
         batches = []
         for runtime in list(self._context.registry.runtimes.values()):
             if runtime.latest_count and self.size_bytes < self.max_bytes:
-                uploads = self._select_uncached(runtime, configuration, runtime.copy_latest_uploads())
-                count = max(1, _WARM_BATCH_BYTES // self.get_format(runtime, configuration).slice_size)
-                batches += [(runtime, uploads[start:][:count]) for start in range(0, len(uploads), count)]
+                latest = runtime.copy_latest_uploads()
+                indexes = runtime.shapes.get_upload_indexes(latest["key"])
+                for index in np.unique(indexes).tolist():
+                    slice_format = self.get_format(runtime, configuration, index)
+                    uploads = self._select_uncached(slice_format, latest[indexes == index])
+                    count = max(1, _WARM_BATCH_BYTES // slice_format.slice_size)
+                    batches += [
+                        (runtime.federation_id, slice_format, uploads[start:][:count])
+                        for start in range(0, len(uploads), count)
+                    ]
         return batches
 
-    def _warm_slices(
-        self, runtime: FederationRuntime, configuration: Configuration, uploads: Uploads
-    ) -> None:
-        if len(uploads := self._select_uncached(runtime, configuration, uploads)):
-            slice_format = self.get_format(runtime, configuration)
-            self.load_slices(runtime.federation_id, slice_format, uploads, thread_count=2)
+    def _warm_slices(self, federation_id: int, slice_format: SliceFormat, uploads: Uploads) -> None:
+        if len(uploads := self._select_uncached(slice_format, uploads)):
+            self.load_slices(federation_id, slice_format, uploads, thread_count=2)
 
-    def _select_uncached(
-        self, runtime: FederationRuntime, configuration: Configuration, uploads: Uploads
-    ) -> Uploads:
+    def _select_uncached(self, slice_format: SliceFormat, uploads: Uploads) -> Uploads:
         """Return as many as fit without an eviction."""
-        size = self.get_format(runtime, configuration).slice_size
-        is_cached = self.cache.contains_keys(create_keys(uploads["key"], configuration.layout_tag), size)
+        size = slice_format.slice_size
+        is_cached = self.cache.contains_keys(create_keys(uploads["key"], slice_format.layout_tag), size)
         return uploads[~is_cached][: max(0, self.max_bytes - self.size_bytes) // size]
 
 

@@ -319,7 +319,8 @@ class FragmentCopier:
     def _select_missing(self, uploads: Sequence[Upload]) -> list[Upload]:
         context, runtimes = self._context, self._context.registry.runtimes.copy()
         uploads = [each for each in uploads if each.federation in runtimes and context.is_retained(each)]
-        payload_sizes = np.array([runtimes[each.federation].schema.size_bytes for each in uploads], np.int64)
+        schemas = (runtimes[each.federation].get_schema(each.attempt_id) for each in uploads)
+        payload_sizes = np.array([schema.size_bytes for schema in schemas], np.int64)
         symbol_counts = SYMBOLS_PER_SLICE + np.array(self._list_parity_counts(uploads), np.int64)
         sizes = context.fragments.get_sizes(get_upload_keys(uploads, self._configuration))
         is_missing = sizes < symbol_counts * get_symbol_sizes(self._configuration.grid, payload_sizes)

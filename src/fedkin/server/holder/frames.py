@@ -3,8 +3,8 @@
 store: the item count; the items; their bytes
 reply: the incarnation that has synced them, or 0
 
-blend: layout tag, slice index, `may_load`, row count, input count; by row the federation ids, the slice
-       sizes and the input counts; the inputs; the weights
+blend: layout tag, slice index, `may_load`, row count, input count; by row the federation ids, the shape
+       indexes, the slice sizes and the input counts; the inputs; the weights
 reply: an `InputState` for each input; the slice of each row whose inputs are all present
 """
 
@@ -96,6 +96,8 @@ class BlendRequest(NamedTuple):
     may_load: bool
     """Whether the holder may read inputs from its disk. Such a request has the rows of one federation."""
     federation_ids: Integers
+    shape_indexes: Integers
+    """All inputs of a row have this shape."""
     slice_sizes: Integers
     rows: BlendRows
     outputs: Integers
@@ -109,7 +111,8 @@ class BlendRequest(NamedTuple):
         rows, states = self.rows, np.empty(len(self.rows.inputs), np.uint8)
         prefix = np.array([self.layout_tag, self.slice_index, self.may_load, len(self.outputs), len(states)])
         channel.transfer(
-            get_extents(prefix, self.federation_ids, self.slice_sizes, *rows), get_extents(states)
+            get_extents(prefix, self.federation_ids, self.shape_indexes, self.slice_sizes, *rows),
+            get_extents(states),
         )
         channel.transfer(NO_EXTENTS, self.list_slice_extents(states))
         return states
@@ -146,19 +149,19 @@ def _serve_blend(
 ) -> None:
     if not 0 < row_count <= MAX_ROUND_ROWS or not 0 < input_count < 2**16:
         raise ConnectionError(f"invalid frame: {row_count} rows with {input_count} inputs")
-    federation_ids, slice_sizes, input_counts = columns = np.empty((3, row_count), np.int64)
+    federation_ids, shape_indexes, slice_sizes, input_counts = columns = np.empty((4, row_count), np.int64)
     rows = BlendRows(input_counts, np.empty(input_count, UPLOAD_DTYPE), np.empty(input_count))
     channel.transfer(NO_EXTENTS, get_extents(columns, rows.inputs, rows.weights))
-    ids, sizes, counts = columns.tolist()
+    ids, indexes, sizes, counts = columns.tolist()
     if min(counts) < 1 or sum(counts) != input_count:
         raise ConnectionError(f"invalid frame: input counts {counts} for {input_count} inputs")
     if min(sizes) < 1 or sum(sizes) > MAX_FRAME_BYTES:
         raise ConnectionError(f"invalid frame: slice sizes {sizes}")
-    if may_load and len(set(zip(ids, sizes, strict=True))) > 1:
+    if may_load and len(set(zip(ids, indexes, sizes, strict=True))) > 1:
         raise ConnectionError(f"invalid frame: may_load with federation ids {ids} and slice sizes {sizes}")
     outputs = allocate_outputs(slice_sizes)
     request = BlendRequest(
-        layout_tag, slice_index, bool(may_load), federation_ids, slice_sizes, rows, *outputs
+        layout_tag, slice_index, bool(may_load), federation_ids, shape_indexes, slice_sizes, rows, *outputs
     )
     states = holder.blend_slice(request)
     channel.transfer(np.concatenate([get_extents(states), request.list_slice_extents(states)]), NO_EXTENTS)

@@ -114,9 +114,9 @@ class Holder:
         return states
 
     def _find_formats(self, request: BlendRequest) -> list[SliceFormat | None]:
-        """Return None for a row whose federation, layout or slice this node does not have."""
+        """Return None for a row whose federation, shape, layout or slice this node does not have."""
         formats: list[SliceFormat | None] = [None] * len(request.outputs)
-        context, sizes = self._context, request.slice_sizes.tolist()
+        context, sizes, indexes = self._context, request.slice_sizes.tolist(), request.shape_indexes.tolist()
         for configuration in self._caches.list_configurations():
             slice_index = configuration.slice_by_node[context.config.node_index]
             if (configuration.layout_tag, slice_index) != (request.layout_tag, request.slice_index):
@@ -124,9 +124,9 @@ class Holder:
             for row, runtime in enumerate(
                 map(context.registry.find_runtime, request.federation_ids.tolist())
             ):
-                slice_format = runtime and self._caches.get_format(runtime, configuration)
-                if slice_format and slice_format.slice_size == sizes[row]:
-                    formats[row] = slice_format
+                if runtime and 0 <= indexes[row] <= runtime.shapes.newest_index:
+                    slice_format = self._caches.get_format(runtime, configuration, indexes[row])
+                    formats[row] = slice_format if slice_format.slice_size == sizes[row] else None
         return formats
 
     def _blend_from_memory(

@@ -79,7 +79,7 @@ class LoadingBlender:
                 # Its sums can be larger than a load.
                 with self._stream_lock, closing(stream):
                     result = np.empty(size, np.uint8)
-                    blend_stream(runtime.schema, request.slice_index * size, stream, weights, result)
+                    blend_stream(slice_format.schema, request.slice_index * size, stream, weights, result)
                     copy_ranges(request.outputs[group], np.array([get_address(result)]), np.array([size]))
                 return
         for half in group[: len(group) // 2], group[len(group) // 2 :]:

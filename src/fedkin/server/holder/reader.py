@@ -223,7 +223,11 @@ def get_upload_keys(uploads: Sequence[Upload], configuration: Configuration) -> 
 def get_payload_sizes(context: NodeContext, uploads: Sequence[Upload]) -> Integers:
     """Raises `NotFoundError` if a federation is deleted."""
     return np.array(
-        [context.registry.get_runtime(each.federation).schema.size_bytes for each in uploads], np.int64
+        [
+            context.registry.get_runtime(each.federation).get_schema(each.attempt_id).size_bytes
+            for each in uploads
+        ],
+        np.int64,
     )
 
 

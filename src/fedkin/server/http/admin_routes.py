@@ -29,6 +29,7 @@ from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
+from fedkin.server.operations.extensions import extend_federation
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.visibility import filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
@@ -88,6 +89,27 @@ class AdminRoutes:
         """Get a federation's initial parameters."""
         body = await self._node.admin.get_initial_parameters(request.get_name("federation"))
         return request.admit_response(Response(body, SAFETENSORS_TYPE))
+
+    @route(
+        "PUT",
+        FEDERATION_PATH + "/parameters",
+        "owner",
+        FederationInfo,
+        bytes,
+        query=("history_id", "generation"),
+    )
+    async def extend_federation(self, request: Request) -> Response:
+        """Add tensors, and rows along their first axis. The body is the whole larger model.
+
+        It gives the initial values of what is added. If the federation has that shape, nothing changes.
+        `generation` is that of the settings.
+        """
+        name = request.get_name("federation")
+        encoding = (await self._node.admin.read_federation(name)).settings.encoding
+        body = await request.receive_body(None, get_max_initial_body_bytes(encoding))
+        federation = await extend_federation(self._node.admin, name, body, _get_change_precondition(request))
+        _logger.info("federation_extended", federation=name, initial_digest=federation.initial_digest)
+        return create_json_response(federation)
 
     @route(
         "DELETE",

@@ -13,11 +13,12 @@ from fedkin.protocol.errors import (
     FedkinError,
     InvalidRequestError,
     ModelPendingError,
+    NotFoundError,
     OutcomeUnknownError,
     UnavailableError,
     UploadTooLargeError,
 )
-from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, format_etag
+from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt, Shape, format_etag
 from fedkin.protocol.resumption import OFFSET_HEADER, PartialUpload
 from fedkin.protocol.schema import Buffer, view_bytes
 from fedkin.protocol.transfer import MAX_COUNTER
@@ -30,7 +31,7 @@ from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.routing import route
 from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
-from fedkin.server.operations.models import ModelReply
+from fedkin.server.operations.models import ModelReply, create_initial_model
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.base_versions import check_base_version
 from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S, UPLOAD_TIMEOUT_S
@@ -144,15 +145,29 @@ class ClientRoutes:
             response.status = 304
         return select_range(request, response)
 
-    @route("GET", CLIENT_PATH + "/initial-model", "client_or_owner", bytes)
+    @route("GET", CLIENT_PATH + "/initial-model", "client_or_owner", bytes, query=("shape",))
     async def get_initial_model(self, request: Request) -> Response:
-        """Get version 0, whatever the current version is. The encoding `int8` is relative to it."""
+        """Get version 0, whatever the current version is. The encoding `int8` is relative to it.
+
+        With `shape`, the body has the initial parameters of that shape instead.
+        """
         caller = _admit_read(request, returns_payload=True)
         await self._node.context.ledger.wait_until_current()
-        runtime, _ = get_client(self._node.context, caller)
-        info = ModelInfo(caller.client_id, 0, runtime.federation.definition.initial_digest, [])
-        header = caller.schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
-        return select_range(request, _create_tensor_response(header, runtime.initial_payload))
+        runtime, client = get_client(self._node.context, caller)
+        shape_index = runtime.shapes.find_index(digest := request.parameters.get("shape"))
+        if digest is not None and shape_index is None:
+            raise NotFoundError(f"federation {caller.federation!r} has no shape {digest[:80]!r}")
+        info, payload, schema = create_initial_model(runtime, client, 0, shape_index)
+        header = schema.create_header(msgspec.json.encode(ModelEnvelope(info)), is_initial=True)
+        return select_range(request, _create_tensor_response(header, payload))
+
+    @route("GET", CLIENT_PATH + "/shapes", "client_or_owner", list[Shape])
+    async def list_shapes(self, request: Request) -> Response:
+        """List the federation's shapes, oldest first. An upload may have any of them."""
+        caller = _admit_read(request, returns_payload=True)
+        await self._node.context.ledger.wait_until_current()
+        shapes = get_client(self._node.context, caller)[0].shapes.descriptions
+        return create_json_response([Shape(each.tensors, each.initial_digest) for each in shapes])
 
     @route("GET", CLIENT_PATH + "/models/{version}", "client_or_owner", bytes)
     async def get_version(self, request: Request) -> Response:
@@ -174,8 +189,8 @@ class ClientRoutes:
         """Get the parameters of a retained upload."""
         sequence = request.get_integer("sequence", minimum=1)
         caller = _admit_read(request, returns_payload=True)
-        payload = await self._node.service.get_upload(caller, sequence)
-        return select_range(request, _create_tensor_response(caller.schema.header, payload))
+        schema, payload = await self._node.service.get_upload(caller, sequence)
+        return select_range(request, _create_tensor_response(schema.header, payload))
 
     @route("GET", CLIENT_PATH, "client_or_viewer", ClientStatus)
     async def get_client_status(self, request: Request) -> Response:
@@ -199,6 +214,7 @@ class ClientRoutes:
                 request, client_key, sequence, coding, extra_bytes, is_authorized
             )
         except UploadTooLargeError as error:
+            await self._node.service.check_shapes_current(request.caller, time.monotonic())
             raise UploadTooLargeError(f"{error}{schema.upload_hint}") from None
         return (
             await differences.decode_body(base, body) if base and differences.is_difference(request) else body
@@ -252,7 +268,11 @@ class ClientRoutes:
                 raise
             return None
         runtime, client = get_client(self._node.context, caller)
-        digest = client.model.blend.digest if client.model else runtime.federation.definition.initial_digest
+        digest = (
+            client.model.blend.digest
+            if client.model
+            else create_initial_model(runtime, client, 0).info.digest
+        )
         is_current = not client.needs_model and _matches_etag(etag, format_etag(client.version, digest))
         if not is_current or client.version < (min_version or 0):
             return None
@@ -266,7 +286,7 @@ class ClientRoutes:
     async def _create_model_response(self, caller: Caller, reply: ModelReply, base: Base | None) -> Response:
         envelope = reply.envelope
         response = _create_tensor_response(
-            caller.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.lineage),
+            reply.schema.create_header(msgspec.json.encode(envelope), is_initial=not envelope.model.lineage),
             reply.payload,
         )
         response.headers += self._create_model_headers(
@@ -274,7 +294,7 @@ class ClientRoutes:
         )
         if envelope.receipt is not None:
             response.headers.append(("fedkin-round-id", str(envelope.receipt.round_id)))
-        if base and envelope.model.lineage:
+        if base and envelope.model.lineage and base.schema.header == reply.schema.header:
             await differences.encode_response(base, response)
         return response
 

@@ -64,13 +64,12 @@ class BaseLoader:
         return True
 
     async def _blend_base(self, request: Request, version: int, digest: str) -> Base | None:
-        schema = request.caller.schema
         try:
             async with asyncio.timeout(BASE_TIMEOUT_S):
-                payload = await self._node.models.recompute_payload(request.caller, version, digest)
+                model = await self._node.models.recompute_base(request.caller, version, digest)
         except (TimeoutError, UnavailableError, ExpiredError):
             return None
-        return None if payload is None else Base(schema, version, digest, payload)
+        return Base(model.schema, version, digest, model.payload) if model else None
 
 
 def is_difference(request: Request) -> bool:

@@ -23,6 +23,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "sequence": ("Number of the upload, chosen by the client. Gaps are allowed.", _COUNTER | {"minimum": 1}),
     "version": ("Version of the cloud model. Version 0 holds the initial parameters.", _COUNTER),
     "min_version": ("Lowest version that the client accepts. It permits a stale answer.", _COUNTER),
+    "shape": ("The initial_digest of one of the federation's shapes.", {"type": "string"}),
     "return": ("What the response holds.", {"enum": ["receipt", "model"], "default": "receipt"}),
     "settings": ("FederationSettings as JSON.", {"type": "string", "contentMediaType": JSON_TYPE}),
     "confirm": ("The federation's name or the client_id again. The request is refused without it.", _NAME),

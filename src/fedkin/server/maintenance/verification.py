@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import compress, islice
@@ -70,12 +71,15 @@ async def _check_uploads(
 
 
 def _split_uploads(context: NodeContext, uploads: list[Upload]) -> Iterator[list[Upload]]:
-    """Yield batches of one federation each. A federation that was deleted meanwhile has none."""
+    """Yield batches of one federation and size each. A federation that was deleted has none."""
     for name in {upload.federation for upload in uploads}:
         if runtime := context.registry.runtimes.get(name):
-            members = [upload for upload in uploads if upload.federation == name]
-            count = max(1, BATCH_BYTES // runtime.schema.size_bytes)
-            yield from (members[start : start + count] for start in range(0, len(members), count))
+            groups = defaultdict(list)
+            for upload in (each for each in uploads if each.federation == name):
+                groups[runtime.get_schema(upload.attempt_id).size_bytes].append(upload)
+            for size_bytes, members in groups.items():
+                count = max(1, BATCH_BYTES // size_bytes)
+                yield from (members[start : start + count] for start in range(0, len(members), count))
 
 
 def _create_report(
@@ -113,9 +117,8 @@ async def _find_holders(
     for node in nodes:
         await peers.wait_until_alive(node)
     try:
-        codec = FragmentCodec(
-            configuration.grid, context.registry.get_runtime(uploads[0].federation).schema.size_bytes
-        )
+        schema = context.registry.get_runtime(uploads[0].federation).get_schema(uploads[0].attempt_id)
+        codec = FragmentCodec(configuration.grid, schema.size_bytes)
         results = zip(uploads, await reader.read_payloads(uploads), strict=True)
     except FedkinError:
         return {}

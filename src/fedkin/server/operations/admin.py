@@ -24,7 +24,7 @@ from fedkin.protocol.errors import (
     UnavailableError,
 )
 from fedkin.protocol.int8 import create_schema
-from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings
+from fedkin.protocol.messages import MAX_CATALOG_FINGERPRINT_COUNT, FederationInfo, FederationSettings, Shape
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import (
     MAX_INITIAL_HEADER_BYTES,
@@ -54,7 +54,7 @@ class AdminService:
         """Create a federation, or return it if it exists with the same initial parameters and settings."""
         validate_name("federation", name)
         validate_settings(settings)
-        schema, payload, digest = await asyncio.to_thread(_parse_initial_parameters, body)
+        schema, payload, digest = await asyncio.to_thread(parse_initial_parameters, body)
         await asyncio.to_thread(create_schema, settings.encoding, schema, payload)  # Checks the tensor names.
         await asyncio.to_thread(match_statistic_patterns, schema, settings.running_statistics or ())
         await self.wait_until_current()
@@ -63,7 +63,8 @@ class AdminService:
         if name not in self._context.state.federations:
             await self.commit_creation(name, schema, payload, settings, secrets.token_hex(16))
         info = _describe_federation(self._context.registry.get_runtime(name).federation)
-        if (info.tensors, info.initial_digest, info.settings) != (schema.tensors, digest, settings):
+        first = info.list_shapes()[0]
+        if (first.tensors, first.initial_digest, info.settings) != (schema.tensors, digest, settings):
             raise ConflictError(
                 f"federation {name!r} already exists with other initial parameters or settings"
             )
@@ -79,18 +80,15 @@ class AdminService:
         source_id: str | None = None,
         deletions: Sequence[DeletionRecord] = (),
         branches: Sequence[Branch] = (),
+        earlier_shapes: Sequence[Shape] = (),
     ) -> None:
         """`deletions` share the creation's entry, so that no client finds the name deleted in between."""
         context = self._context
         if len(context.state.federations) - len(deletions) >= MAX_FEDERATION_COUNT:
             raise _create_federation_limit_error()
         digest = await asyncio.to_thread(compute_digest, payload)
-        attempt_id = create_attempt_id(context.state.cluster.position)
-        tensor_list = msgspec.msgpack.encode(schema.tensors)
-        content = b"".join([tensor_list, payload.data])
-        for offset in range(0, len(content), _CHUNK_BYTES):
-            chunk = content[offset : offset + _CHUNK_BYTES]
-            await self.commit_record(InitialChunkRecord(attempt_id, offset, chunk))
+        tensor_list, shape_list = map(msgspec.msgpack.encode, (schema.tensors, earlier_shapes))
+        attempt_id = await self.commit_chunks(b"".join([tensor_list, shape_list, payload.data]))
         record = FederationRecord(
             attempt_id,
             name,
@@ -103,6 +101,7 @@ class AdminService:
             get_time_ms(),
             list(branches),
             len(tensor_list),
+            len(shape_list),
         )
         deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
@@ -112,6 +111,14 @@ class AdminService:
             raise _create_federation_limit_error()
         if name not in context.state.federations:
             raise UnavailableError(f"the ledger rejected the federation: {outcome.verdict.value}")
+
+    async def commit_chunks(self, content: bytes) -> bytes:
+        """Return the attempt id under which a later record finds `content`."""
+        attempt_id = create_attempt_id(self._context.state.cluster.position)
+        for offset in range(0, len(content), _CHUNK_BYTES):
+            chunk = content[offset : offset + _CHUNK_BYTES]
+            await self.commit_record(InitialChunkRecord(attempt_id, offset, chunk))
+        return attempt_id
 
     async def delete_federation(
         self, name: str, precondition: Precondition, credential_time_ms: int | None = None
@@ -221,7 +228,7 @@ def _create_federation_limit_error() -> InvalidRequestError:
     return InvalidRequestError(f"the cluster has reached its limit of {MAX_FEDERATION_COUNT} federations")
 
 
-def _parse_initial_parameters(body: Buffer) -> tuple[Schema, Bytes, str]:
+def parse_initial_parameters(body: Buffer) -> tuple[Schema, Bytes, str]:
     parameters = load_parameters(bytes(body), MAX_INITIAL_HEADER_BYTES)
     schema = Schema.from_parameters(parameters)
     payload = schema.pack(parameters)
@@ -259,4 +266,5 @@ def _describe_federation(federation: Federation) -> FederationInfo:
         federation.settings,
         len(federation.clients),
         federation.lifecycle.phase,
+        definition.earlier_shapes,
     )

@@ -15,7 +15,6 @@ from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.state import Model
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import FedkinError
-from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.operations.history import HistoryFinder
@@ -87,9 +86,12 @@ class LineageCheck:
                     )
                     for upload in inputs
                 )
+                shapes = runtime.shapes
+                pairs = zip(
+                    (shapes.get_upload_index(each.attempt_id) for each in inputs), payloads, strict=True
+                )
                 return await loop.run_in_executor(
-                    self._executor,
-                    lambda: compute_digest(blend_payloads(runtime.schema, payloads, model.get_weights())),
+                    self._executor, lambda: compute_digest(shapes.blend_inputs(pairs, model.get_weights()))
                 )
         return None
 

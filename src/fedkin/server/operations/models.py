@@ -21,8 +21,8 @@ from fedkin.protocol.errors import (
     OverloadedError,
     UnavailableError,
 )
-from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo
-from fedkin.protocol.schema import Bytes
+from fedkin.protocol.messages import LineageEntry, ModelEnvelope, ModelInfo, Receipt
+from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.lineage_check import LineageCheck
@@ -41,12 +41,18 @@ _logger = structlog.get_logger()
 class CloudModel(NamedTuple):
     info: ModelInfo
     payload: Bytes
+    schema: Schema
+    """That of the first input, or of the client's version 0."""
+
+    def create_reply(self, *, is_stale: bool = False, receipt: Receipt | None = None) -> "ModelReply":
+        return ModelReply(ModelEnvelope(self.info, is_stale, receipt), self.payload, self.schema)
 
 
 @dataclass(frozen=True)
 class ModelReply:
     envelope: ModelEnvelope
     payload: Bytes
+    schema: Schema
 
 
 class _DigestMismatchError(UnavailableError):
@@ -98,15 +104,14 @@ class ModelReader:
                 or client.has_erased_input
             ):
                 raise
-            info, payload = await self._recompute_model(runtime, client)
-            return ModelReply(ModelEnvelope(info, is_stale=True), payload)
-        info, payload = await self.read_current_model(caller)
-        if min_version is not None and info.version < min_version:
+            return (await self._recompute_model(runtime, client)).create_reply(is_stale=True)
+        model = await self.read_current_model(caller)
+        if min_version is not None and model.info.version < min_version:
             raise ConflictError(
-                f"min_version {min_version} is above version {info.version}, "
+                f"min_version {min_version} is above version {model.info.version}, "
                 f"the newest of client {caller.client_id!r}"
             )
-        return ModelReply(ModelEnvelope(info), payload)
+        return model.create_reply()
 
     async def read_current_model(self, caller: Caller) -> CloudModel:
         """Return the model of the client's latest upload. Only if it has none is a version built."""
@@ -133,14 +138,14 @@ class ModelReader:
         """Try to commit a new version from the latest uploads, which releases the current one's inputs."""
         await self._build_model(runtime, client)
 
-    async def recompute_payload(self, caller: Caller, version: int, digest: str) -> Bytes | None:
+    async def recompute_base(self, caller: Caller, version: int, digest: str) -> CloudModel | None:
         """Blend a version that the caller has. The digest identifies it, so this needs no read barrier.
 
         Return None if it has another digest, is not in the federation's encoding, or has lost an input.
         """
         runtime, client = get_client(self._context, caller)
-        if digest == runtime.federation.definition.initial_digest:
-            return runtime.initial_payload if caller.schema is caller.schema.declared else None
+        if digest == (initial := create_initial_model(runtime, client, version)).info.digest:
+            return initial if initial.schema is initial.schema.declared else None
         if not 0 < version <= client.version or client.is_version_erased(version):
             return None
         try:
@@ -156,7 +161,7 @@ class ModelReader:
                 f"client {client.client_id!r} has versions 0 to {client.version}"
             )
         if client.is_initial_version(version):
-            return _describe_initial_model(runtime, client, version)
+            return create_initial_model(runtime, client, version).info
         if client.is_version_erased(version):
             raise ExpiredError(f"the lineage of version {version} was erased")
         if not (model := await self._history.find_model(runtime, client.client_id, version)):
@@ -167,12 +172,12 @@ class ModelReader:
         """Blend a retained version again. Raises `ExpiredError` if one of its inputs is not retained."""
         info = await self.get_lineage(caller, version)
         if not info.lineage:
-            return CloudModel(info, get_client(self._context, caller)[0].initial_payload)
-        if (payload := await self._blend_version(caller, version, info.digest)) is None:
+            return create_initial_model(*get_client(self._context, caller), version)
+        if (model := await self._blend_version(caller, version, info.digest)) is None:
             raise ExpiredError(f"an input of version {version} is older than upload_retention_s, or erased")
-        return CloudModel(info, payload)
+        return model._replace(info=info)
 
-    async def _blend_version(self, caller: Caller, version: int, digest: str) -> Bytes | None:
+    async def _blend_version(self, caller: Caller, version: int, digest: str) -> CloudModel | None:
         """Return None if the version has another digest, or one of its inputs is not retained."""
         runtime, client = get_client(self._context, caller)
         model = await self._history.find_model(runtime, client.client_id, version)
@@ -185,7 +190,7 @@ class ModelReader:
             for each in inputs
         ):
             return None
-        return (await self._blend_inputs(runtime, model, inputs)).payload
+        return await self._blend_inputs(runtime, model, inputs)
 
     async def _recompute_or_replace_model(
         self, runtime: FederationRuntime, client: Client
@@ -204,8 +209,7 @@ class ModelReader:
 
     async def _recompute_model(self, runtime: FederationRuntime, client: Client) -> CloudModel:
         if not (model := client.model):
-            info = _describe_initial_model(runtime, client, client.version)
-            return CloudModel(info, runtime.initial_payload)
+            return create_initial_model(runtime, client, client.version)
         return await self._blend_inputs(runtime, model, await self._find_inputs(runtime, model))
 
     async def _blend_inputs(
@@ -217,7 +221,8 @@ class ModelReader:
             self._coordinator.blends.remove_blend(inputs[0].attempt_id)
             _logger.error("model_digest_mismatch", client_id=model.client_id, version=model.version)
             raise _DigestMismatchError(model, digest)
-        return CloudModel(describe_model(runtime.federation.clients[model.client_id], model, inputs), payload)
+        info = describe_model(runtime.federation.clients[model.client_id], model, inputs)
+        return CloudModel(info, payload, runtime.get_schema(inputs[0].attempt_id))
 
     async def _build_model(self, runtime: FederationRuntime, client: Client) -> CloudModel | None:
         """Return None if the client or a neighbor has changed meanwhile, or a neighbor's upload is lost."""
@@ -259,7 +264,8 @@ class ModelReader:
         if not model:
             return None
         replacement = client.find_replacement(model.version, [upload])
-        return CloudModel(replace(plan.describe_model(upload, model), replacement=replacement), payload)
+        info = replace(plan.describe_model(upload, model), replacement=replacement)
+        return CloudModel(info, payload, runtime.get_schema(upload.attempt_id))
 
     def _create_draft(self, runtime: FederationRuntime, client: Client, upload: Upload) -> ModelDraft | None:
         settings_generation, start_position = (
@@ -276,6 +282,12 @@ class ModelReader:
         return inputs
 
 
-def _describe_initial_model(runtime: FederationRuntime, client: Client, version: int) -> ModelInfo:
-    digest, replacement = runtime.federation.definition.initial_digest, client.find_replacement(version, [])
-    return ModelInfo(client.client_id, version, digest, [], replacement=replacement)
+def create_initial_model(
+    runtime: FederationRuntime, client: Client, version: int, shape_index: int | None = None
+) -> CloudModel:
+    """The default shape is that of the client's enrollment, so no extension changes a version's digest."""
+    shapes = runtime.shapes
+    index = shapes.get_enrollment_index(client.index) if shape_index is None else shape_index
+    digest, replacement = shapes.descriptions[index].initial_digest, client.find_replacement(version, [])
+    info = ModelInfo(client.client_id, version, digest, [], replacement=replacement)
+    return CloudModel(info, shapes.get_initial_payload(index), shapes.get_schema(index))

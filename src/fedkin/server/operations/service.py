@@ -16,6 +16,7 @@ from fedkin.protocol.errors import (
     AuthenticationError,
     ConflictError,
     ExpiredError,
+    InvalidUploadError,
     ModelPendingError,
     NotFoundError,
     OutcomeUnknownError,
@@ -23,9 +24,9 @@ from fedkin.protocol.errors import (
     UnavailableError,
     UploadRefusedError,
 )
-from fedkin.protocol.messages import ClientStatus, ModelEnvelope, ModelInfo, Receipt
+from fedkin.protocol.messages import ClientStatus, ModelInfo, Receipt
 from fedkin.protocol.names import validate_sequence
-from fedkin.protocol.schema import Buffer, Bytes, compute_digest
+from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply
@@ -69,7 +70,7 @@ class SyncService:
         receipt, model = await self._commit_upload(caller, sequence, body, min_version, should_blend=True)
         if model is None:
             return await self.read_synced_model(caller, receipt, deadline)
-        return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
+        return model.create_reply(receipt=receipt)
 
     async def read_synced_model(self, caller: Caller, receipt: Receipt, deadline: float) -> ModelReply:
         """Return the current model for a saved upload, or raise `ModelPendingError`."""
@@ -83,7 +84,7 @@ class SyncService:
                 f"the upload is saved in round {receipt.round_id}, but its model is unavailable: {cause}"
             )
             raise ModelPendingError(message, receipt) from error
-        return ModelReply(ModelEnvelope(model.info, receipt=receipt), model.payload)
+        return model.create_reply(receipt=receipt)
 
     async def get_model(self, caller: Caller, min_version: int | None) -> ModelReply:
         reply = await self._models.get_model(caller, min_version)
@@ -96,8 +97,16 @@ class SyncService:
 
     async def get_version(self, caller: Caller, version: int) -> ModelReply:
         await self._context.ledger.wait_until_current()
-        info, payload = await self._models.read_version(caller, version)
-        return ModelReply(ModelEnvelope(info), payload)
+        return (await self._models.read_version(caller, version)).create_reply()
+
+    async def check_shapes_current(self, caller: Caller, arrived_at: float) -> None:
+        """Call it before an upload is called invalid: it may have a shape that this node has not seen yet."""
+        try:
+            await self._wait_until_current(arrived_at)
+        except UnavailableError as error:
+            raise UploadRefusedError(f"the upload has no shape that this node knows: {error}") from error
+        if get_client(self._context, caller)[0].shapes.newest_index != caller.shapes.newest_index:
+            raise UploadRefusedError(f"federation {caller.federation!r} was extended during the request")
 
     async def get_client_status(self, caller: Caller) -> ClientStatus:
         await self._context.ledger.wait_until_current()
@@ -106,7 +115,7 @@ class SyncService:
         fingerprints = runtime.federation.settings.catalog_fingerprints or ()
         return msgspec.structs.replace(client.get_status(), catalog_fingerprints=fingerprints)
 
-    async def get_upload(self, caller: Caller, sequence: int) -> Bytes:
+    async def get_upload(self, caller: Caller, sequence: int) -> tuple[Schema, Bytes]:
         await self._context.ledger.wait_until_current()
         try:
             upload = await self._find_upload(caller, sequence)
@@ -120,7 +129,8 @@ class SyncService:
             raise ExpiredError(f"the parameters of sequence {sequence} were erased")
         if not self._context.is_retained(upload):
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
-        return await self._reader.read_payload(upload)
+        schema = get_client(self._context, caller)[0].get_schema(upload.attempt_id)
+        return schema, await self._reader.read_payload(upload)
 
     async def _commit_upload(
         self, caller: Caller, sequence: int, body: Buffer, min_version: int, *, should_blend: bool
@@ -128,7 +138,11 @@ class SyncService:
         """Commit an upload exactly once. Return its receipt, and its model if this call built one."""
         validate_sequence(sequence)
         arrived_at = time.monotonic() - caller.waited_s
-        payload = await run_kernel(len(body), caller.schema.parse_body, body)
+        try:
+            shape_index, payload = await run_kernel(len(body), caller.shapes.parse_body, body)
+        except InvalidUploadError:
+            await self.check_shapes_current(caller, arrived_at)
+            raise
         verdict = Verdict.DUPLICATE
         runtime, client = get_client(self._context, caller)
         if min_version > client.version and not contains_sequence(client.used_sequences, sequence):
@@ -136,12 +150,16 @@ class SyncService:
             runtime, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
             max_ordinal = self._storage.get_max_ordinal(runtime)
-            pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal)
+            pending = PendingUpload(
+                runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
+            )
             outcome = await self._coordinator.commit_upload(pending)
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
                 info = pending.draft.plan.describe_model(upload, outcome.model)
-                return upload.get_receipt(), CloudModel(info, pending.model.payload)
+                return upload.get_receipt(), CloudModel(
+                    info, pending.model.payload, caller.shapes.get_schema(shape_index)
+                )
             if upload:
                 return upload.get_receipt(), None
             verdict = outcome.verdict

@@ -131,7 +131,8 @@ class ModelCopier:
         )
 
     def _inspect_payloads(self, payloads: dict[Upload, Bytes]) -> dict[int, InspectedUpload]:
-        sketchers = [self._runtime.attention.sketcher for _ in payloads]
+        shapes = self._runtime.shapes
+        sketchers = [shapes.get_sketcher(shapes.get_upload_index(upload.attempt_id)) for upload in payloads]
         sketches, traits = inspect_payloads(sketchers, list(payloads.values()))
         inspected = {}
         for upload, sketch, upload_traits in zip(payloads, sketches, traits, strict=True):

@@ -39,6 +39,7 @@ class PartBlend(msgspec.Struct, frozen=True, array_like=True):
     weights: bytes
     own_attempt_ids: bytes
     """The uploads of the round itself, which no node may have yet. The attachment has their part."""
+    shape_index: int = 0
 
     def __post_init__(self) -> None:
         count = sum(self.input_counts)
@@ -87,12 +88,13 @@ class PartBlender:
         return [states for states, _ in results], [output for _, output in results]
 
     def _find_schema(self, blend: PartBlend) -> Schema | None:
-        """Return None for a federation that this node does not know yet, or any more."""
+        """Return None for a federation or shape that this node does not know yet, or any more."""
         part, runtime = blend.part, self._context.registry.find_runtime(blend.federation_id)
         grid = find_configuration(self._context, part.layout_tag, part.slice_index).grid
-        if runtime and FragmentCodec(grid, runtime.schema.size_bytes).symbol_size == part.symbol_size:
-            return runtime.schema
-        return None
+        if not (runtime and 0 <= blend.shape_index <= runtime.shapes.newest_index):
+            return None
+        schema = runtime.shapes.get_schema(blend.shape_index)
+        return schema if FragmentCodec(grid, schema.size_bytes).symbol_size == part.symbol_size else None
 
     @asynccontextmanager
     async def _reserve_inputs(self, size_bytes: int) -> AsyncIterator[None]:

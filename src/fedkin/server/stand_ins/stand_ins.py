@@ -50,7 +50,8 @@ class _SliceBlend:
         on_reply: Callable[[BlendReply | None], None],
     ) -> None:
         self.grid, self.federation_id = configuration.grid, runtime.federation_id
-        codec = FragmentCodec(self.grid, runtime.schema.size_bytes)
+        self._shape_index = runtime.shapes.get_upload_index(rows.inputs["key"][0].tobytes())
+        codec = FragmentCodec(self.grid, runtime.shapes.get_schema(self._shape_index).size_bytes)
         self.parts = split_slice(
             self.grid, create_whole_slice(configuration.layout_tag, slice_index, codec.symbol_size)
         )
@@ -75,9 +76,8 @@ class _SliceBlend:
         self._open_count = len(self.parts)
 
     def create_request(self, part: Part) -> tuple[PartBlend, Bytes]:
-        return PartBlend(self.federation_id, part, *self._fields), self._own_slices[
-            :, part.start : part.end
-        ].ravel()
+        request = PartBlend(self.federation_id, part, *self._fields, self._shape_index)
+        return request, self._own_slices[:, part.start : part.end].ravel()
 
     def finish_part(self, part: Part, states: Bytes, data: Bytes) -> None:
         self.reply.slices[self._rows.list_complete_rows(states), part.start : part.end] = data.reshape(

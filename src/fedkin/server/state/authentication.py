@@ -16,6 +16,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.names import hash_token, validate_name
 from fedkin.protocol.renewal import MAX_PRESENTED_TOKEN_COUNT, get_token_time_ms
 from fedkin.protocol.schema import Schema
+from fedkin.protocol.shapes import Shapes
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.state.phases import check_active, check_not_moved, check_not_restoring, get_time_ms
@@ -27,7 +28,7 @@ class Caller:
 
     federation: str
     client_id: str
-    schema: Schema
+    shapes: Shapes
     credential_generation: int | None
     """None for the administrator."""
     import_position: int = 0
@@ -39,6 +40,11 @@ class Caller:
     base_version: int = 0
     """The version that an upload was trained from."""
     is_renewal_due: bool = False
+
+    @property
+    def schema(self) -> Schema:
+        """That of the newest shape, which bounds the sizes of all others."""
+        return self.shapes.get_schema(self.shapes.newest_index)
 
 
 def try_authenticate(context: NodeContext, federation: str, client_id: str, token: str) -> Caller | None:
@@ -155,7 +161,7 @@ def _create_caller(
     return Caller(
         federation.name,
         client_id,
-        runtime.schema,
+        runtime.shapes,
         generation,
         federation.lifecycle.import_position,
         token_hash=token_hash,

@@ -1,13 +1,12 @@
 """What a node derives from each federation in the ledger: its schema and its attention index."""
 
-import functools
 import threading
 import time
 from collections.abc import Iterable
 
 import numpy as np
 
-from fedkin.attention import Attention, Sketcher
+from fedkin.attention import Attention
 from fedkin.attention.table import WRITE_LOCK
 from fedkin.compiled.memory import Integers
 from fedkin.ledger.client_table import ROW_BYTES, get_offset
@@ -17,6 +16,7 @@ from fedkin.ledger.records import (
     CredentialRecord,
     DeletionRecord,
     ErasureRecord,
+    ExtensionRecord,
     FederationRecord,
     FenceRecord,
     PartitionRecord,
@@ -27,12 +27,12 @@ from fedkin.ledger.records import (
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Federation, Upload
 from fedkin.protocol.errors import NotFoundError
-from fedkin.protocol.int8 import create_schema
-from fedkin.protocol.schema import Schema, view_bytes
+from fedkin.protocol.schema import Schema
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import UPLOAD_DTYPE, Uploads
+from fedkin.server.state.shapes import FederationShapes
 
-_ADMIN_RECORD_TYPES = (CredentialRecord, ErasureRecord, SettingsRecord, PhaseRecord)
+_ADMIN_RECORD_TYPES = (CredentialRecord, ErasureRecord, ExtensionRecord, SettingsRecord, PhaseRecord)
 
 
 _LATEST_UPLOAD_DTYPE = np.dtype(
@@ -53,22 +53,27 @@ class FederationRuntime:
         self.federation_id = federation.federation_id
         self.changed_at = time.monotonic()
         """The monotonic time at which this node last loaded it, or applied an administrator's change."""
-        self.initial_payload = view_bytes(federation.definition.initial_payload)
-        """In the layout of `schema.declared`, under every encoding."""
         self.settings_generation = federation.settings_generation
         """It changes after `attention.settings`, so a thread that reads it first never has older settings."""
         self.excluded_uploads: set[Upload] = set()
         """The unrecoverable uploads whose clients are no candidate neighbors."""
         self._grid = grid
+        self._shapes = FederationShapes(federation)
         self._attention: Attention | None = None
         self._attention_lock = threading.Lock()
 
-    @functools.cached_property
-    def schema(self) -> Schema:
-        declared = Schema(self.federation.definition.tensors)
-        return create_schema(self.federation.settings.encoding, declared, self.initial_payload)
+    @property
+    def shapes(self) -> FederationShapes:
+        if (shapes := self._shapes).definition is not self.federation.definition:
+            shapes = self._shapes = FederationShapes(self.federation)
+        return shapes
 
-    @functools.cached_property
+    @property
+    def schema(self) -> Schema:
+        """That of the newest shape. No upload is larger, and `get_schema` has an upload's own."""
+        return (shapes := self.shapes).get_schema(shapes.newest_index)
+
+    @property
     def codec(self) -> FragmentCodec:
         return FragmentCodec(self._grid, self.schema.size_bytes)
 
@@ -85,6 +90,9 @@ class FederationRuntime:
         """A strided view with the fields of `UPLOAD_DTYPE`, by client index. It has zeros for no upload."""
         table = self.federation.table
         return table.rows[: max(1, table.client_count)].view(_LATEST_UPLOAD_DTYPE)
+
+    def get_schema(self, attempt_id: bytes) -> Schema:
+        return (shapes := self.shapes).get_schema(shapes.get_upload_index(attempt_id))
 
     def copy_latest_uploads(self) -> Uploads:
         uploads = self.latest_uploads.astype(UPLOAD_DTYPE)
@@ -113,7 +121,7 @@ class FederationRuntime:
 
     def _create_attention(self) -> Attention:
         federation = self.federation
-        sketcher = Sketcher(self.schema, self.initial_payload, federation.settings.running_statistics or ())
+        sketcher = self.shapes.get_sketcher(0)
         with self._attention_lock:
             self._attention = self._attention or Attention(
                 federation.settings,
@@ -157,7 +165,7 @@ class FederationRegistry:
         if isinstance(record, _ADMIN_RECORD_TYPES) and (changed := self.runtimes.get(record.federation)):
             changed.changed_at = time.monotonic()
         match record:
-            case SettingsRecord() | FenceRecord() | PartitionRecord():
+            case SettingsRecord() | ExtensionRecord() | FenceRecord() | PartitionRecord():
                 self.runtimes[record.federation].update_settings()
             case FederationRecord():
                 self.runtimes[record.name] = self._create_runtime(record.name)

@@ -70,7 +70,7 @@ class _Slice:
 
 
 class Assembly:
-    """The rows of one federation are adjacent. `nodes` are those that were sent the round's own uploads.
+    """The rows of one federation are adjacent, and have one shape. `nodes` were sent the round's uploads.
 
     An assembly of several federations is *shared*. Its holders use only their memory, so that no federation
     waits for the disk reads of another. `split_open_rows` continues what remains.
@@ -90,7 +90,12 @@ class Assembly:
         self._queue_key = SHARED_QUEUE_KEY if self.is_shared else rows[0].runtime.federation_id
         self._arrays = create_rows([row.plan for row in rows])
         self._federation_ids = np.array([row.runtime.federation_id for row in rows])
-        self._slice_sizes = np.array([get_slice_size(grid, row.runtime.schema.size_bytes) for row in rows])
+        indexes = [row.runtime.shapes.get_upload_index(row.plan.own_input[0]) for row in rows]
+        self._shape_indexes = np.array(indexes)
+        self._sizes = [
+            row.runtime.shapes.get_schema(index).size_bytes for row, index in zip(rows, indexes, strict=True)
+        ]
+        self._slice_sizes = np.array([get_slice_size(grid, size) for size in self._sizes])
         self._slices = [_Slice(index, [0] * len(rows)) for index in range(grid.slice_count)]
         self._open_indexes = set(range(grid.slice_count))
         # A response can wait long for its client, so no model shares its memory with another one.
@@ -128,8 +133,8 @@ class Assembly:
             self.is_finished = True
         models: list[tuple[BlendRow, ModelBytes | FedkinError]] = []
         sources = zip(*(each.addresses for each in self._slices), strict=True)
-        for row, payload, start, addresses in zip(
-            self.rows, self._payloads, self._payload_addresses.tolist(), sources, strict=True
+        for row, size_bytes, payload, start, addresses in zip(
+            self.rows, self._sizes, self._payloads, self._payload_addresses.tolist(), sources, strict=True
         ):
             if not all(addresses):
                 models += [] if self.is_shared else [(row, self._explain_failure(row))]
@@ -140,7 +145,7 @@ class Assembly:
                 payload = np.empty_like(payload)
                 targets = get_row_addresses(payload.reshape(-1, size))
                 copy_ranges(targets, np.array(addresses), np.array([size] * len(addresses)))
-            payload = payload[: row.runtime.schema.size_bytes]
+            payload = payload[:size_bytes]
             models.append((row, ModelBytes(payload, compute_digest(payload))))
         return models
 
@@ -248,7 +253,9 @@ class Assembly:
         # A node whose reads hang answers at once if it has the inputs in memory, and otherwise never.
         each.late_at = now + get_hedge_delay_s(0.0 if status.is_read_stalled else typical_latency_s)
         prefix = self._configuration.layout_tag, each.index, not self.is_shared
-        request = BlendRequest(*prefix, self._federation_ids, self._slice_sizes, self._arrays, *outputs)
+        request = BlendRequest(
+            *prefix, self._federation_ids, self._shape_indexes, self._slice_sizes, self._arrays, *outputs
+        )
         on_reply = functools.partial(self._record_reply, each, node, request)
         call = Call(request, on_reply, lambda: self.is_finished or each.index not in self._open_indexes, now)
         self._links.blends[node].submit_call(call, self._queue_key)

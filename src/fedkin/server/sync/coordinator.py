@@ -13,13 +13,13 @@ from fedkin.protocol.errors import FedkinError, UnavailableError, UploadRefusedE
 from fedkin.protocol.schema import Bytes
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.assembly import Assembly, BlendRow, ModelBytes
+from fedkin.server.sync.assembly import BlendRow, ModelBytes
 from fedkin.server.sync.deadlines import UploadDeadlines
 from fedkin.server.sync.distribution import Distribution, Placement
 from fedkin.server.sync.links import SLOT_ROUND_TRIP_S, Links
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
-from fedkin.server.sync.round import RoundResult, record_phase, run_round
+from fedkin.server.sync.round import RoundResult, SeparateBlend, record_phase, run_round
 from fedkin.server.sync.round_queue import RoundQueue, RoundRows, get_row_cost
 from fedkin.server.sync.round_record import commit_round
 from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
@@ -98,10 +98,12 @@ class Coordinator:
         size_bytes = len(plan.weights) * runtime.schema.size_bytes // self._context.grid.slice_count
         return await blend.wait_for_model(extend_timeout_s(BLEND_TIMEOUT_S, size_bytes))
 
-    async def store_payloads(self, runtime: FederationRuntime, payloads: list[Bytes]) -> list[dict[str, Any]]:
+    async def store_payloads(
+        self, runtime: FederationRuntime, payloads: list[tuple[int, Bytes]]
+    ) -> list[dict[str, Any]]:
         """Make payloads durable outside a round, and return those fields of their `UploadRecord`.
 
-        Raises `UploadRefusedError`.
+        Each follows its shape index. Raises `UploadRefusedError`.
         """
 
         def distribute_values(values: list[StoredValue]) -> Placement:
@@ -111,7 +113,8 @@ class Coordinator:
         for group in (payloads[start : start + count] for start in range(0, len(payloads), count)):
             position = self._context.state.cluster.position
             values = [
-                StoredValue(create_attempt_id(position), runtime.federation_id, -1, each) for each in group
+                StoredValue(create_attempt_id(position, index), runtime.federation_id, -1, data)
+                for index, data in group
             ]
             _, holders, parity_count = await asyncio.to_thread(distribute_values, values)
             fields += [
@@ -188,7 +191,7 @@ class Coordinator:
         )
 
     async def _finish_separate_blend(
-        self, assembly: Assembly, placements: list[Placement] | None, late_at: float
+        self, assembly: SeparateBlend, placements: list[Placement] | None, late_at: float
     ) -> None:
         """Continue one federation's blend outside its round. After `late_at`, commit without the models."""
         _SEPARATE_BLENDS.inc()
@@ -223,7 +226,7 @@ class Coordinator:
                 self.blends.finish_blend(row.waiter, model, is_late=False)
 
     async def _commit_late_uploads(
-        self, assembly: Assembly, uploads: list[PendingUpload], placements: list[Placement] | None
+        self, assembly: SeparateBlend, uploads: list[PendingUpload], placements: list[Placement] | None
     ) -> None:
         committed = (each.upload for each in await self._commit_uploads(uploads, placements) if each.upload)
         assembly.set_upload_ids({upload.attempt_id: upload.upload_id for upload in committed})
@@ -253,7 +256,7 @@ class Coordinator:
         return outcomes
 
 
-def _complete_blend(assembly: Assembly) -> list[tuple[BlendRow, ModelBytes | FedkinError]]:
+def _complete_blend(assembly: SeparateBlend) -> list[tuple[BlendRow, ModelBytes | FedkinError]]:
     try:
         assembly.wait_for_replies()
         return assembly.join_slices()

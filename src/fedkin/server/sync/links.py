@@ -18,6 +18,7 @@ from fedkin.cluster.network.peers import Peers
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.holder.frames import BlendRequest, FrameHandler, StoreRequest
 from fedkin.server.stand_ins.stand_ins import StandIns
+from fedkin.server.sync.mixed_blender import MixedBlender
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 STORE_CHANNEL_COUNT = 2
@@ -144,9 +145,15 @@ class Links:
     """Stores and blends have separate links, so that a blend that reads a slow disk delays no store."""
 
     def __init__(
-        self, peers: Peers, holder: FrameHandler, local_thread_count: int, stand_ins: StandIns
+        self,
+        peers: Peers,
+        holder: FrameHandler,
+        local_thread_count: int,
+        stand_ins: StandIns,
+        mixed_blender: MixedBlender,
     ) -> None:
         self.stand_ins = stand_ins
+        self.mixed_blender = mixed_blender
         self._peers = peers
         nodes = range(MAX_NODE_COUNT)  # A link has no thread and no channel before its first call.
         self.stores = [Link(peers, holder, node, "store", STORE_CHANNEL_COUNT) for node in nodes]

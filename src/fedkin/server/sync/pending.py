@@ -26,6 +26,7 @@ class PendingUpload:
     """The monotonic time from which its deadline counts."""
     max_ordinal: int = 0
     """The ledger rejects the upload if its federation has had this many. 0 is no limit."""
+    shape_index: int = 0
     result: asyncio.Future[Outcome] = field(default_factory=asyncio.Future)
     rejection: Outcome | FedkinError | None = None
     """The answer to an upload that must not be committed."""

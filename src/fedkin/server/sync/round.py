@@ -24,6 +24,7 @@ from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.assembly import Assembly, BlendRow, ModelBytes, separate_rows
 from fedkin.server.sync.distribution import Distribution, Placement
 from fedkin.server.sync.links import Links
+from fedkin.server.sync.mixed_assembly import MixedAssembly, split_mixed_rows
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import ModelDraft, plan_blend
 from fedkin.server.sync.shared_blends import PendingBlend
@@ -31,12 +32,13 @@ from fedkin.server.sync.store_frames import StoredValue
 from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S, MIN_HEDGE_DELAY_S
 
 PHASE_DURATION = Summary("fedkin_round_phase_seconds", "Time of this node's rounds in each phase.", ["phase"])
+SeparateBlend = Assembly | MixedAssembly
 _Features = tuple[Sketch, Traits]
 
 
 class RoundResult(NamedTuple):
     models: list[tuple[BlendRow, ModelBytes | FedkinError]]
-    separate_blends: list[Assembly]
+    separate_blends: list[SeparateBlend]
     """The unfinished rows, with one assembly for each of their federations."""
     late_at: float = 0.0
     """The monotonic time after which their uploads are committed without models."""
@@ -58,8 +60,10 @@ def run_round(
             Distribution(context, links, list(map(_describe_payload, features))) if features else None
         )
         _choose_neighbors(features, start_position)
-        if rows := _list_blend_rows(features, reads):
-            assembly = Assembly(context, links, rows, distribution.targets if distribution else nodes)
+        targets = distribution.targets if distribution else nodes
+        rows, mixed_blends = split_mixed_rows(context, links, _list_blend_rows(features, reads), targets)
+        if rows:
+            assembly = Assembly(context, links, rows, targets)
             assembly.send_requests()
         started_at = record_phase("prepare", started_at)
         placements = distribution.wait_until_durable() if distribution else None
@@ -68,12 +72,19 @@ def run_round(
             upload.rejection = drop_traceback(error)
         if assembly:
             assembly.is_finished = True
-        return RoundResult([], separate_rows(context, links, _list_blend_rows([], reads), nodes), late_at)
+        rows, mixed_blends = split_mixed_rows(context, links, _list_blend_rows([], reads), nodes)
+        return RoundResult([], [*separate_rows(context, links, rows, nodes), *mixed_blends], late_at)
     durable_at = record_phase("store", started_at)
     late_at = max(late_at, durable_at + IN_FLIGHT_TIMEOUT_S)
     models, separate_blends = _collect_models(assembly, late_at) if assembly else ([], [])
     record_phase("blend", durable_at)
-    return RoundResult(models, separate_blends, late_at, placements, durable_at if placements else -math.inf)
+    return RoundResult(
+        models,
+        [*separate_blends, *mixed_blends],
+        late_at,
+        placements,
+        durable_at if placements else -math.inf,
+    )
 
 
 def record_phase(phase: str, started_at: float) -> float:
@@ -85,7 +96,7 @@ def record_phase(phase: str, started_at: float) -> float:
 def _inspect_uploads(context: NodeContext, uploads: list[PendingUpload]) -> dict[PendingUpload, _Features]:
     """Validate, sketch and hash the uploads. Return the features of those that are not rejected."""
     features, position = {}, context.state.cluster.position
-    sketchers = [upload.runtime.attention.sketcher for upload in uploads]
+    sketchers = [upload.runtime.shapes.get_sketcher(upload.shape_index) for upload in uploads]
     results, traits = inspect_payloads(sketchers, [upload.payload for upload in uploads])
     for row, (upload, result) in enumerate(zip(uploads, results, strict=True)):
         try:
@@ -99,7 +110,7 @@ def _inspect_uploads(context: NodeContext, uploads: list[PendingUpload]) -> dict
             upload.rejection = Outcome(Verdict.DUPLICATE)
         else:
             features[upload], upload.digest = (result, traits[row : row + 1]), compute_digest(upload.payload)
-            upload.own_input = create_attempt_id(position), 0, client.index
+            upload.own_input = create_attempt_id(position, upload.shape_index), 0, client.index
     return features
 
 

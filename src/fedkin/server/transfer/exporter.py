@@ -74,6 +74,7 @@ class Exporter:
             origin_id,
             federation.lifecycle.branches,
             base,
+            definition.earlier_shapes,
         )
 
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:
@@ -103,6 +104,7 @@ class Exporter:
             lifecycle.backup_time_s,
             lifecycle.counter_floor,
             credential_time_ms=lifecycle.credential_time_ms,
+            extension_count=len(federation.definition.earlier_shapes),
         )
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
 
@@ -191,7 +193,7 @@ class Exporter:
     async def read_payloads(self, name: str, upload_ids: list[int]) -> dict[int, memoryview | None]:
         """Return the bytes of those uploads that are still retained, and None for one that is lost."""
         await self._read_federation(name)
-        size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
+        size_bytes = self._context.registry.get_runtime(name).shapes.get_schema(0).size_bytes
         if len(upload_ids) > max(1, MAX_BATCH_PAYLOAD_BYTES // size_bytes):
             raise InvalidRequestError(f"{len(upload_ids)} payloads exceed {MAX_BATCH_PAYLOAD_BYTES} bytes")
         return await self.read_synced_payloads(name, upload_ids)
@@ -314,6 +316,7 @@ class Exporter:
             is_retained,
             upload.gap_start,
             expiry_age_s,
+            self._context.registry.get_runtime(upload.federation).shapes.get_upload_index(upload.attempt_id),
         )
 
 

@@ -26,10 +26,13 @@ async def store_uploads(
     """Check `batch`, and make the payloads of its `uploads` durable."""
     runtime = node.context.registry.get_runtime(name)
     with reject_invalid():
-        await asyncio.to_thread(check_batch, runtime.schema, batch)
+        await asyncio.to_thread(check_batch, runtime.shapes, batch)
     records = {upload.upload_id: _create_upload_record(name, upload) for upload in uploads}
     payloads = {key: view_bytes(payload) for key in records if (payload := batch.payloads.get(key))}
-    stored = await node.coordinator.store_payloads(runtime, list(payloads.values()))
+    shape_indexes = [upload.shape_index for upload in uploads if upload.upload_id in payloads]
+    stored = await node.coordinator.store_payloads(
+        runtime, list(zip(shape_indexes, payloads.values(), strict=True))
+    )
     for upload_id, each in zip(payloads, stored, strict=True):
         records[upload_id] = msgspec.structs.replace(records[upload_id], **each)
     return [

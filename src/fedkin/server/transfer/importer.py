@@ -48,24 +48,25 @@ class Importer:
     ) -> ImportStatus:
         """Create the federation in the phase `importing`, or return the progress of the same import."""
         with reject_invalid():
-            schema = await asyncio.to_thread(check_export_definition, definition)
+            shapes = await asyncio.to_thread(check_export_definition, definition)
         await self._node.admin.wait_until_current()
         name, source_id, state = definition.name, definition.source_id, self._context.state
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
-        if old and self._get_history_id(old) == replaced_history_id:
+        if old and (self._get_history_id(old) == replaced_history_id or _is_outdated(old, definition)):
             deletions = [create_deletion_record(old)]
         if deletions or not old:
             payload, settings = view_bytes(definition.initial_payload), definition.settings
             await self._node.admin.commit_creation(
                 name,
-                schema.declared,
+                shapes.get_schema(shapes.newest_index).declared,
                 payload,
                 settings,
                 definition.origin_id,
                 source_id,
                 deletions,
                 definition.branches,
+                definition.earlier_shapes,
             )
         federation = self._context.registry.get_runtime(name).federation
         if (progress := self._get_progress(name, federation.lifecycle.history_key)).source_id != source_id:
@@ -101,6 +102,8 @@ class Importer:
         replica, progress = self._context.replica, self._get_progress(name, history)
         base_upload_id = backfill.base.upload_id if (backfill := federation.lifecycle.backfill) else 0
         with reject_invalid():
+            if rows.summary.extension_count > len(federation.definition.earlier_shapes):
+                raise ValueError("the federation was extended after the start of its export")
             models, clients = await asyncio.to_thread(decode_rows, name, federation.settings, rows)
             await replica.sync_history()
             models, clients = await asyncio.to_thread(
@@ -156,3 +159,14 @@ class Importer:
                 f"federation {name!r} already exists in this cluster, and is {lifecycle.phase}"
             )
         return lifecycle.imported
+
+
+def _is_outdated(federation: Federation, definition: ExportDefinition) -> bool:
+    """Whether it is an unfinished import of the same source, which has been extended since."""
+    lifecycle = federation.lifecycle
+    return (
+        lifecycle.phase == "importing"
+        and lifecycle.imported is not None
+        and lifecycle.imported.source_id == definition.source_id
+        and len(federation.definition.earlier_shapes) < len(definition.earlier_shapes)
+    )

@@ -65,6 +65,11 @@ function describeSelection(client, selected, version) {
   return `Version ${selected.model.version} of ${formatTime(selected.uploaded_at_s)} · the latest is ${client.version} · ${lastUpload}`;
 }
 
+function describeShapes({ shape_index, converted_count }) {
+  const shape = shape_index ? `extension ${shape_index}` : "first shape";
+  return `(${shape}${converted_count ? `, ${formatCount(converted_count, "input")} of another shape` : ""})`;
+}
+
 function renderSignalCharts(signalViews, models) {
   for (const { name, format, chart } of signalViews) {
     if (models.length < 2) chart.replaceChildren();
@@ -140,11 +145,11 @@ function createVersionsCard(getPath, signal, showModels) {
     const route = getRoute();
     const selectedVersion = route.version || String(history.models[0]?.model.version);
     older.disabled = !history.has_older_models;
-    const rows = history.models.map(({ model, signals, uploaded_at_s }) => {
+    const rows = history.models.map(({ model, signals, uploaded_at_s, shapes }) => {
       const link = createLink(`Version ${model.version}`, { ...route, version: model.version });
       if (String(model.version) === selectedVersion) link.ariaCurrent = "true";
       return [
-        link,
+        shapes ? createElement("span", "wrap-words", link, ` ${describeShapes(shapes)}`) : link,
         createElement("span", "wrap-words", [formatTime(uploaded_at_s), describeReplacement(model)].filter(Boolean).join(". ")),
         formatNumber(model.lineage.length),
         formatPercent(signals.self_weight),

@@ -1,0 +1,3 @@
+# Extending a federation's model
+
+## Cost

@@ -1,0 +1,78 @@
+"""The PyTorch adapter and the store agent move to a larger shape."""
+
+import os
+
+import numpy as np
+import polars as pl
+import torch
+
+from fedkin.client.credentials import save_credentials
+from fedkin.client.pytorch import TorchAdapter, export_parameters
+from fedkin.forecast.model import get_product_capacity
+from tests.client.fixtures import create_federation, single_node
+from tests.extension.fleet import EQUAL_WEIGHTS
+from tests.forecast.test_agent import (
+    PRODUCTS,
+    create_sales,
+    extend_catalog,
+    get_uploaded_catalog_size,
+    store,
+    write_catalog,
+)
+
+__all__ = ["create_federation", "single_node", "store"]
+
+
+def create_module(row_count, has_head):
+    layers = {"embedding": torch.nn.Embedding(row_count, 4), "local": torch.nn.Linear(4, 4)}
+    return torch.nn.ModuleDict(layers | ({"head": torch.nn.Linear(4, 1)} if has_head else {}))
+
+
+def train_module(module):
+    with torch.no_grad():
+        for tensor in module.parameters():
+            tensor += 1
+
+
+def test_restarted_torch_program_keeps_its_trained_rows_and_local_tensors(single_node, create_federation):
+    old, new = create_module(5, False), create_module(8, True)
+    federation = create_federation(single_node, export_parameters(old, exclude="local"))
+    adapter = TorchAdapter(federation.create_client(), old, keep_module=False)
+    train_module(old)
+    adapter.sync()
+    single_node.admin.extend_federation(
+        federation.name, initial := export_parameters(create_module(8, True), exclude="local")
+    )
+    (client := federation.create_client()).select_shape(export_parameters(new, exclude="local"))
+    adapter = TorchAdapter(client, new, keep_module=False)
+    assert torch.equal(new.embedding.weight[:5], old.embedding.weight)
+    assert torch.equal(new.local.weight, old.local.weight)
+    np.testing.assert_array_equal(new.head.weight.detach(), initial["head.weight"])
+    train_module(new)
+    assert adapter.sync().version == 2
+    np.testing.assert_array_equal(
+        federation.get_upload(2)["embedding.weight"][5:], initial["embedding.weight"][5:] + 1
+    )
+
+
+def test_agent_shares_products_beyond_the_first_capacity_beside_one_with_the_earlier_catalog(store):
+    federation, added = store.federation, [f"new-{index}" for index in range(20)]
+    federation.cluster.admin.update_settings(federation.name, EQUAL_WEIGHTS)
+    save_credentials(federation.get_credentials("b"), store.directory / "b.toml")
+    store.run_command()
+    write_catalog([*PRODUCTS, *added], "larger.csv")
+    assert "from 28 to 48 products" in extend_catalog(federation, "larger.csv")
+    assert "Extended" not in extend_catalog(federation, "larger.csv")
+    store.run_command("--credentials", "b.toml")
+    sales = create_sales()
+    pl.concat([sales, sales.filter(product="item-8").with_columns(product=pl.lit(added[-1]))]).write_csv(
+        "more.csv"
+    )
+    os.utime("more.csv", (0, os.path.getmtime("sales.csv")))
+    store.run_command("--catalog", "larger.csv", "--sales", "more.csv", "--shared-fraction", "1")
+    assert get_uploaded_catalog_size(federation, 2, "a") == 32
+    assert not any("capacity" in warning for warning in store.read_report()["warnings"])
+    assert "synced to version 2" in store.run_command("--credentials", "b.toml")
+    assert [get_product_capacity(federation.get_upload(2, each)) for each in "ab"] == [48, 28]
+    lineage = federation.cluster.admin.get_lineage(federation.name, "b", 2).lineage
+    assert [(entry.client_id, entry.sequence) for entry in lineage] == [("b", 2), ("a", 2)]
