@@ -23,6 +23,7 @@ from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.supervision import raise_unhandled_errors
 from fedkin.server.backup.service import run_backups
 from fedkin.server.http import serve_http
+from fedkin.server.http.start_up import answer_health_checks
 from fedkin.server.maintenance.unsynced_files import sync_data_directory
 from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
@@ -82,7 +83,8 @@ async def _serve_node(config: NodeConfig) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    node = Node(config)
+    with answer_health_checks(config):
+        node = Node(config)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
         coroutines = (

@@ -20,7 +20,7 @@ import structlog
 from prometheus_client import Counter
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
-from fedkin.compiled.memory import copy_ranges
+from fedkin.compiled.memory import Integers, copy_ranges
 from fedkin.ledger.outcomes import convert_uploads
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE
@@ -161,8 +161,8 @@ class FragmentCopier:
         while True:
             if self._needs_scan():
                 self._is_scanning, corrupt_count = True, context.fragments.corrupt_count
-                self._scan_latest_uploads()
                 self._scanned_corrupt_count, self.scanned_count = corrupt_count, 0
+                await self._scan_latest_uploads()
                 while not await context.replica.write_checkpoint():
                     await asyncio.sleep(FAILURE_TIMEOUT_S)
                 async for uploads in context.replica.iterate_verified_uploads():
@@ -173,13 +173,22 @@ class FragmentCopier:
                 _logger.info("repair_scan_finished", backlog=len(self._scanned))
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
-    def _scan_latest_uploads(self) -> None:
-        for runtime in self._context.registry.runtimes.values():
-            latest = runtime.copy_latest_uploads()
-            sizes = self._context.fragments.get_sizes(
-                create_keys(latest["key"], self._configuration.layout_tag)
-            )
-            self._add_ids(self._latest, np.sort(latest["upload_id"][sizes == 0]).tolist())
+    async def _scan_latest_uploads(self) -> None:
+        self._latest.active_count += 1  # The node is not in sync meanwhile.
+        try:
+            upload_ids = await asyncio.to_thread(self._find_missing_latest_ids)
+        finally:
+            self._latest.active_count -= 1
+        self._add_ids(self._latest, array("q", upload_ids.tobytes()))
+
+    def _find_missing_latest_ids(self) -> Integers:
+        batches = [np.zeros(0, np.int64)]
+        for runtime in list(self._context.registry.runtimes.values()):
+            if runtime.latest_count:
+                latest = runtime.copy_latest_uploads()
+                keys = create_keys(latest["key"], self._configuration.layout_tag)
+                batches.append(latest["upload_id"][self._context.fragments.get_sizes(keys) == 0])
+        return np.sort(np.concatenate(batches))
 
     async def _check_recent_uploads(self) -> None:
         """Find the uploads whose frames their coordinators have given up, and retry the failed copies."""

@@ -7,8 +7,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+import numpy as np
 import structlog
 
+from fedkin.ledger.history.rows import are_members
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.rules.lifecycle import accepts_changes
 from fedkin.ledger.state import Client
@@ -19,7 +21,7 @@ from fedkin.server.state.federations import FederationRuntime
 _CHECK_INTERVAL_S = 1.0
 _FULL_CHECK_COUNT = 12
 """The cluster must stay full for longer than a collection of garbage takes to begin."""
-_CLIENTS_PER_STEP = 256
+_CLIENTS_PER_STEP = 1024
 
 _logger = structlog.get_logger()
 
@@ -57,15 +59,19 @@ def _should_release(context: NodeContext) -> bool:
 
 async def _list_clients_with_old_inputs(runtime: FederationRuntime) -> list[tuple[Client, int]]:
     """Return each with its version."""
-    clients, horizon = runtime.federation.clients_by_index, runtime.federation.retention.upload_horizon
-    latest_ids = {client.upload.upload_id for client in clients if client.upload}
-    found = []
-    for start in range(0, len(clients), _CLIENTS_PER_STEP):
+    federation = runtime.federation
+    table, horizon, found = federation.table, federation.retention.upload_horizon, []
+    latest_ids = await asyncio.to_thread(lambda: np.sort(table.columns["upload"]["upload_id"]))
+    for start in range(0, table.client_count, _CLIENTS_PER_STEP):
         await asyncio.sleep(0)
-        found += [
-            (client, client.version)
-            for client in clients[start : start + _CLIENTS_PER_STEP]
-            if client.model
-            and any(each <= horizon and each not in latest_ids for each in client.model.get_upload_ids())
-        ]
+        input_ids, indexes = table.list_neighbor_ids(start, start + _CLIENTS_PER_STEP)
+        models = table.columns["model"][start : start + _CLIENTS_PER_STEP]
+        (offsets,) = models["federation_id"].nonzero()
+        input_ids, indexes = (
+            np.append(input_ids, models["own_upload_id"][offsets]),
+            np.append(indexes, start + offsets),
+        )
+        is_old = (input_ids <= horizon) & ~are_members(input_ids, latest_ids)
+        clients = [federation.clients_by_index[index] for index in np.unique(indexes[is_old])]
+        found += [(client, client.version) for client in clients]
     return found

@@ -63,7 +63,8 @@ class CredentialService:
                 )
             time_ms = _EARLIEST_TIME_MS if is_suspended and not update.replace else None
             changes.append(CredentialChange(client_id, generation, token_hash, time_ms))
-        if len(federation.clients.keys() | update.token_hashes.keys()) > MAX_CLIENTS_PER_FEDERATION:
+        new_count = sum(client_id not in federation.clients for client_id in update.token_hashes)
+        if len(federation.clients) + new_count > MAX_CLIENTS_PER_FEDERATION:
             raise InvalidRequestError(f"a federation has at most {MAX_CLIENTS_PER_FEDERATION} clients")
         partitions = plan_enrollment(federation, update.token_hashes, update.partition)
         await self._commit_credentials(federation, federation.lifecycle.history_key, changes, *partitions)
@@ -198,7 +199,8 @@ class CredentialService:
 
     def list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation
-        return [each.client_id for each in federation.clients_by_index if each.has_erased_input]
+        (indexes,) = federation.table.columns["has_erased_input"].nonzero()
+        return [federation.clients_by_index[index].client_id for index in indexes]
 
 
 def _create_credential_record(
