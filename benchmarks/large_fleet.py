@@ -19,18 +19,16 @@ from benchmarks.synthetic_fleet import PARAMETERS, add_clients, get_client_id
 from fedkin.testing import LocalCluster
 
 NODE_SCRIPT = """
-import asyncio, faulthandler, os, sys, time, uvloop
+import asyncio, sys, time, uvloop
 from fedkin.cli import main
 
 async def record_stalls():
     with open(sys.argv[-1] + ".stalls", "a", buffering=1) as file:
         while True:
-            started_at = time.monotonic()
-            if os.environ.get("DUMP_STALLS"):
-                faulthandler.dump_traceback_later(0.05, repeat=True, file=sys.stderr)
+            started_at, cpu_s = time.monotonic(), time.thread_time()
             await asyncio.sleep(0.005)
             if (stall_s := time.monotonic() - started_at - 0.005) > 0.002:
-                print(started_at, stall_s, file=file)
+                print(started_at, stall_s, time.thread_time() - cpu_s, file=file)
 
 async def run_with_recorder(coroutine):
     task = asyncio.create_task(record_stalls())
@@ -48,9 +46,12 @@ def get_node_processes(cluster: LocalCluster) -> list[psutil.Process]:
     return [psutil.Process(cluster.get_node_pid(index)) for index in NODE_INDEXES]
 
 
-def read_stalls_s(cluster: LocalCluster, index: int, since: float) -> list[float]:
+def read_longest_stall_ms(cluster: LocalCluster, index: int, since: float) -> str:
+    """The number in parentheses is the most CPU time that the event loop itself has used in one stall."""
     lines = cluster.get_log_path(index).with_name("node.toml.stalls").read_text().splitlines()
-    return [stall_s for at, stall_s in (map(float, line.split()) for line in lines) if at >= since]
+    rows = np.array([line.split() for line in lines], float).reshape(-1, 3)
+    _, stall_ms, cpu_ms = 1e3 * rows[rows[:, 0] >= since].max(axis=0, initial=0)
+    return f"{stall_ms:.0f} ({cpu_ms:.0f})"
 
 
 @contextlib.contextmanager
@@ -74,9 +75,7 @@ def report_phase(cluster: LocalCluster, label: str) -> Iterator[None]:
             time.sleep(2)
         finally:
             is_finished.set()
-    stalls_ms = [
-        round(1e3 * max(read_stalls_s(cluster, each, started_at), default=0)) for each in NODE_INDEXES
-    ]
+    stalls_ms = ", ".join(read_longest_stall_ms(cluster, index, started_at) for index in NODE_INDEXES)
     sizes_mib = [size >> 20 for size in wal_sizes]
     print(f"{label}: {duration_s:.1f} s, stalls {stalls_ms} ms, write-ahead logs {sizes_mib} MiB", flush=True)
 
@@ -122,9 +121,9 @@ def run_syncs(cluster: LocalCluster, names: list[str], sync_count: int) -> None:
 
     def sync_client(index: int) -> None:
         generator = np.random.default_rng(index)
-        with cluster.create_client(names[index], f"new-{index}", timeout_s=TIMEOUT_S) as client:
+        with cluster.create_client(names[index], f"new-{index}") as client:
             for _ in range(sync_count):
-                client.sync({"weights": generator.standard_normal(64, np.float32)})
+                client.sync({"weights": generator.standard_normal(PARAMETERS["weights"].shape, np.float32)})
 
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(sync_client, range(len(names))))
@@ -152,9 +151,8 @@ def measure_fleet(client_count: int, federation_count: int, idle_s: float) -> No
                 ).result()
             measure_start(cluster)
         added_bytes = measure_idle_node(cluster, "idle", idle_s) - empty_bytes
-        print(
-            f"  {added_bytes // (client_count or federation_count):,} B for each {'client' if client_count else 'federation'}"
-        )
+        unit, count = ("client", client_count) if client_count else ("federation", federation_count)
+        print(f"  {added_bytes // count:,} B for each {unit}")
         with report_phase(cluster, "enroll and sync"):
             run_syncs(
                 cluster, names * 4 if federation_count == 1 else names, 100 if federation_count == 1 else 1

@@ -20,7 +20,8 @@ from fedkin.storage.fragments import FragmentStore
 from fedkin.storage.key_table import KEY_DTYPE
 from fedkin.storage.records import RecordBatch
 
-PARAMETERS = {"weights": np.ones(64, np.float32)}
+PARAMETERS = {"weights": np.ones(192, np.float32)}
+"""The payload fills its three symbols, so its fragment needs no padding."""
 NEIGHBOR_COUNT = 32
 _PAYLOAD = PARAMETERS["weights"].view(np.uint8)
 _CLIENTS_PER_CHECKPOINT = 5000

@@ -21,7 +21,8 @@ def compute_expected_weights(driver, client, upload, updates):
     `updates` has the list of each client's updates, to which this one's is appended.
     """
     attention = driver.attention
-    rows = attention.table.arrays.rows.copy()
+    with attention.table.lock_arrays(client) as arrays:
+        rows = arrays.rows.copy()
     uploads = rows["sketch"].astype(np.float64)
     models = uploads - rows["residual"] * rows["residual_scale"][:, None]
     clients = [other for other in driver.uploads if other != client]

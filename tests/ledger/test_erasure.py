@@ -154,8 +154,9 @@ async def test_repeated_page_of_an_import_brings_no_erased_lineage_back(tmp_path
     source = LedgerDriver(3)
     add_syncs(source, [1, 2])
     models = [
-        msgspec.msgpack.encode(replace(each, federation="g"))
-        for each in source.machine.changes.list_models(source.machine.state)
+        msgspec.msgpack.encode(replace(model, federation="g"))
+        for client_id in "ab"
+        for model in source.machine.changes.list_client_models(source.machine.state, "f", client_id)
     ]
     erase_client(source, "a")
     client = msgspec.msgpack.encode(source.federation.clients["a"].get_row())
