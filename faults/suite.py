@@ -10,7 +10,8 @@ SYNC_COUNTS = {3: 95_000, 5: 65_000, 9: 40_000}
 DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
-STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "overload", "access")
+RESIZE_NODE_COUNTS = ("1", "3", "5", "9", "15", "5", "1")
+STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "overload", "access", "resize", "resize-faults")
 ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]
@@ -28,6 +29,25 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         options = [f"--duration-s={duration_s}", "--writes-per-s=6"]
         return {
             output_directory / name: [*ISOLATION_COMMAND, *command, str(output_directory / name), *options]
+        }
+
+    def create_resize_run(name: str, *options: str) -> Stage:
+        command = [
+            sys.executable,
+            "-m",
+            "faults",
+            "resize",
+            str(output_directory / name),
+            *RESIZE_NODE_COUNTS,
+        ]
+        return {
+            output_directory / name: [
+                *command,
+                f"--seed={seed}",
+                "--syncs-per-s=10",
+                "--client-count=40",
+                *options,
+            ]
         }
 
     faults: Stage = {}
@@ -48,6 +68,8 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         | create_scenario_run("site-loss", 270),
         "access": create_fault_run("access", 3, "--access", "--syncs-per-s=20", "--faults=30"),
         "overload": create_fault_run("noisy", 3, "--noisy-clients=1500", "--syncs-per-s=20", "--faults=20"),
+        "resize": create_resize_run("resize"),
+        "resize-faults": create_resize_run("resize-faults", "--step-faults"),
     }
 
 

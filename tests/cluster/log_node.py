@@ -14,6 +14,7 @@ import uvloop
 from aiohttp import web
 
 from fedkin.cluster.config import load_config
+from fedkin.cluster.membership.log_directories import prepare_data_directory
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import Peers
 from fedkin.cluster.quorum_check import QUORUM_CHANNEL_NAME, send_quorum_status
@@ -91,6 +92,7 @@ async def serve_log(config_path: Path) -> None:
     config = load_config(config_path)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     peers = Peers(config)
+    prepare_data_directory(config)
     membership = Membership(config, peers)
     peers.register_channel(QUORUM_CHANNEL_NAME, partial(send_quorum_status, lambda: membership.is_voting))
     await peers.start()

@@ -40,7 +40,7 @@ async def test_history_gap_is_closed_later_if_the_disk_is_full(tmp_path):
     error.sqlite_errorcode = sqlite3.SQLITE_FULL
     replica = Mock(close_history_gap=AsyncMock(side_effect=[error, asyncio.CancelledError]))
     replica.database.history.store = Mock(directory=tmp_path, list_damaged_pieces=list)
-    peers = Mock(node_index=0, node_count=1)
+    peers = Mock(node_index=0, linked_count=1)
     exchange = HistoryExchange(peers, replica, SnapshotExchange(peers, replica, tmp_path / "snapshots"))
     with pytest.raises(asyncio.CancelledError):
         await exchange.run()

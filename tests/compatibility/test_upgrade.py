@@ -202,3 +202,12 @@ def test_erasure_during_the_upgrade_leaves_no_bytes(cluster, histories):
         assert find_files(purging, patterns) == set()
         assert audit_uploads(purging.admin).failures == []
         assert audit_model(purging.admin, "float32", "b").problems == []
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 1)])
+def test_upgraded_cluster_can_be_resized_at_once(cluster, histories):
+    cluster.start_node(0, wait=False)
+    cluster.resize(3)
+    cluster.wipe_node(0)
+    cluster.start_node(0)  # The released clients know no other node.
+    check_cluster(cluster, histories, "e")

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedkin.cluster.provision import create_member
 from fedkin.ledger import levels, records
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.packing import pack_upload
@@ -94,6 +95,9 @@ def generate_records(driver):
     def change_phase(name, phase, location=None):
         generation = get_lifecycle(name).generation
         return records.PhaseRecord(name, generation, phase, location, 1000, bool(location))
+
+    def get_step_position():
+        return driver.cluster.resize.step_position if driver.cluster.resize else 0
 
     def report_progress(clock_s):
         cluster = driver.cluster
@@ -202,6 +206,21 @@ def generate_records(driver):
     yield records.RollbackRecord(WRITER_ID, 4000)
     yield records.IncarnationRecord(0, 1, 2)
     yield report_progress(60.0)
+    members = [create_member(f"n{index}", 7400) for index in range(3)]
+    members[1:] = [replace(each, first_generation=1) for each in members[1:]]
+    yield records.ResizeRecord(1, members, members[:1])
+    for index in range(3):
+        yield records.FounderRecord(1, index, "id")
+    yield records.ResizeStepRecord(1, "convert", get_step_position())
+    for index in range(3):
+        yield records.IncarnationRecord(index, 0 if index else 2, 3, members[index].first_generation)
+        yield records.ConvertedRecord(1, index, 3, get_step_position())
+    yield records.ResizeStepRecord(1, "seal", get_step_position())
+    yield records.ResizeStepRecord(1, "finish", get_step_position(), [])
+    yield records.ResizeRecord(2, [*members[:2], replace(members[2], first_generation=2)], members)
+    yield records.StandbyRecord(2, 2, get_step_position())
+    yield records.ResizeStepRecord(2, "cancel")
+    yield report_progress(90.0)
     for name, federation in [("a", None), ("b", "f")]:
         yield records.TokenRecord(Token(name, name, "viewer", federation, "", "admin", 1, 2))
     for entry_id, revision, kind in [(1, 0, "change"), (1, 1, "change"), (2, 0, "refusal")]:

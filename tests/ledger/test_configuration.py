@@ -3,13 +3,14 @@
 import itertools
 import random
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.placement.configuration import create_configuration
 from fedkin.ledger.placement.grid import create_node_mask
+from fedkin.ledger.records import UploadRecord
 from fedkin.ledger.rules.uploads import check_fragments
 from fedkin.ledger.state import create_state
 from fedkin.protocol.members import Member
@@ -84,9 +85,12 @@ def test_zone_cannot_be_lost_if_the_other_ready_nodes_lack_a_quorum_or_a_slice()
 def test_state_machine_checks_durability_with_the_slices_of_its_ledger():
     zones = list("abcde" * 3)
     states = [create_state(15), create_state(15, configure_zones(zones).slice_by_node)]
-    record = SimpleNamespace(attempt_id=bytes(16), data_fragment_count=0, parity_count=3)
+    record = UploadRecord("f", "a", 1, 1, "", bytes(16), 0, {}, 0.0, b"", None, parity_count=3)
     verdicts = {
-        tuple(check_fragments(state, record, create_node_mask(holders)) for state in states)
+        tuple(
+            check_fragments(state, replace(record, holder_incarnations=dict.fromkeys(holders, 0)))
+            for state in states
+        )
         for holders in itertools.combinations(range(15), 10)
     }
     assert {(None, Verdict.NOT_DURABLE), (Verdict.NOT_DURABLE, None)} <= verdicts

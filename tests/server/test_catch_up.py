@@ -73,7 +73,7 @@ async def test_batches_of_small_uploads_are_not_limited_by_the_size_of_another_f
 async def test_fragment_that_was_dropped_as_corrupt_before_its_commit_is_copied():
     copier = RecordingCopier()
     context = copier._context
-    context.config, context.is_serving = SimpleNamespace(node_index=0), True
+    context.config, context.is_serving, context.incarnation = SimpleNamespace(node_index=0), True, 1
     context.fragments = SimpleNamespace(corrupt_count=1, get_sizes=lambda keys: np.zeros(len(keys)))
     context.is_retained = lambda _: True
     copier = FragmentCopier(context, Mock(), Mock(), context.state.cluster.configuration)

@@ -82,6 +82,7 @@ class Cluster:
         }
         context = SimpleNamespace(
             config=peers,
+            incarnation=1,
             peers=peers,
             replica=replica,
             registry=Mock(runtimes=runtimes, get_runtime=runtimes.get),

@@ -4,26 +4,25 @@ import shlex
 import signal
 import time
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import click
 from msgspec import UNSET
 
 from fedkin.cli import archive
 from fedkin.cli.cluster_finalize import finalize_upgrade
+from fedkin.cli.cluster_resize import resize_cluster
 from fedkin.cli.cluster_status import show_status
+from fedkin.cli.options.addresses import DEFAULT_PORT, parse_address
 from fedkin.cli.options.admin import print_table
 from fedkin.cli.options.cluster_directory import cluster_directory_option
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH
 from fedkin.client.admin.local_files import copy_local_files
-from fedkin.cluster.config import Member, is_loopback, load_config
+from fedkin.cluster.config import is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.local.nodes import LocalNodes
-from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.cluster.provision import ClusterDirectory
 from fedkin.object_store import normalize_store_url
 from fedkin.protocol.messages import MAX_NODE_COUNT
-
-DEFAULT_PORT = 7400
 
 _extra_name_option = click.option(
     "--extra-name",
@@ -44,6 +43,7 @@ command.add_command(archive.command)
 
 command.add_command(show_status)
 command.add_command(finalize_upgrade)
+command.add_command(resize_cluster)
 
 
 @command.command("init")
@@ -88,7 +88,7 @@ def initialize_cluster(
     next three ports for its peers. With a ZONE for every node, the cluster tolerates the loss of any zone, so
     each zone must be a minority of the nodes.
     """
-    members = [_parse_address(address) for address in addresses]
+    members = [parse_address(address) for address in addresses]
     hosts = [*(member.host for member in members), *filter(None, [listen_host])]
     tls = force_tls or bool(extra_names) or not all(map(is_loopback, hosts))
     settings = {
@@ -162,7 +162,7 @@ def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
 @cluster_directory_option
 def move_node(node_index: int, address: str, directory: Path) -> None:
     """Give one node a new address, with its old disk or an empty one."""
-    ClusterDirectory(directory).move_node(node_index, _parse_address(address))
+    ClusterDirectory(directory).move_node(node_index, parse_address(address))
     click.echo(
         f"Moved node {node_index}. Stop it, copy each node's directory to its host, start it at the new "
         "address without bootstrapping it, and restart the other nodes one at a time. If a majority moves at "
@@ -229,20 +229,6 @@ def run_local_cluster(
             _report_exits(cluster)
     except KeyboardInterrupt:
         click.echo("Stopped.")
-
-
-def _parse_address(address: str) -> Member:
-    location, separator, zone = address.partition("@")
-    try:
-        parts = urlsplit(f"//{location}")
-        if parts.netloc != location or not parts.hostname:
-            raise ValueError("it is not a plain host")
-        port = DEFAULT_PORT if parts.port is None else parts.port
-        return create_member(parts.hostname, port, zone if separator else None)
-    except ValueError as error:
-        raise click.BadParameter(
-            f"{address!r} is not HOST, HOST:PORT or [IPV6]:PORT, with an optional @ZONE: {error}"
-        ) from error
 
 
 def _wait_for_archive(cluster: LocalNodes) -> None:

@@ -2,6 +2,7 @@
 
 import click
 
+from fedkin.cli.cluster_resize import describe_resize
 from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.usage import print_usage
 from fedkin.client.admin import AdminClient
@@ -90,6 +91,8 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(f"\nQuorum: yes. Further nodes that can be lost now: {status.tolerable_failure_count}.")
     else:
         click.echo("\nQuorum: NO. Uploads are refused until a majority of the nodes has joined.")
+    if status.resize:
+        click.echo("\n".join(describe_resize(status.resize)))
     if status.can_lose_any_zone:
         click.echo("Zones: any one zone can be lost now.")
     elif names := [zone.name for zone in status.zones if not zone.can_be_lost]:

@@ -86,7 +86,8 @@ class HistoryExchange:
 
     async def _fill_gap(self, gap: HistoryGap) -> None:
         statuses = self._snapshots.get_peer_statuses()
-        if sum(status.has_history_gap for status in statuses.values()) == self._peers.node_count - 1:
+        other_nodes = set(range(self._peers.linked_count)) - {self._peers.node_index}
+        if other_nodes == {index for index, status in statuses.items() if status.has_history_gap}:
             await self._merge_histories(gap, list(statuses))
             return
         senders = choose_synced_senders(statuses, gap.last_position)

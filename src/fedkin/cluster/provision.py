@@ -1,5 +1,6 @@
 """Writes a cluster directory: admin.toml, the CA, and one directory per node to copy to its machine."""
 
+import re
 import secrets
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
+from msgspec.structs import replace
 
 from fedkin.cluster.config import (
     ETCD_TLS_FILE_NAME,
@@ -29,6 +31,7 @@ from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.members import Host
 from fedkin.protocol.names import generate_token, hash_token
+from fedkin.protocol.resize import ResizeStatus
 
 _TLS_FILES = {"ca_file": "ca.pem", "certificate_file": "certificate.pem", "key_file": "key.pem"}
 
@@ -36,7 +39,7 @@ _TLS_FILES = {"ca_file": "ca.pem", "certificate_file": "certificate.pem", "key_f
 def create_member(host: str, first_port: int, zone: str | None = None) -> Member:
     """Return a member with four consecutive ports."""
     try:
-        values = [host, *range(first_port, first_port + 4), zone]
+        values = [host, *range(first_port, first_port + 4), zone, 0]
         return msgspec.convert(dict(zip(Member.__struct_fields__, values, strict=True)), Member)
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid address {host!r} with first port {first_port}: {error}") from error
@@ -144,7 +147,11 @@ class ClusterDirectory:
         if not 0 <= node_index < len(configs):
             raise ConfigurationError(f"node index {node_index} is outside 0 to {len(configs) - 1}")
         old_config, members = configs[node_index], list(configs[0].members)
-        members[node_index] = msgspec.structs.replace(member, zone=member.zone or old_config.member.zone)
+        members[node_index] = msgspec.structs.replace(
+            member,
+            zone=member.zone or old_config.member.zone,
+            first_generation=old_config.member.first_generation,
+        )
         fields = {**msgspec.to_builtins(old_config), "members": msgspec.to_builtins(members)}
         slices = [each.configuration.slice_by_node for each in (old_config, _convert_config(fields))]
         if slices[0] != slices[1]:
@@ -153,9 +160,73 @@ class ClusterDirectory:
         new_config = load_config(self.get_config_path(node_index))
         if new_config.certificate_files:
             self._write_certificate(new_config, self._get_host_names(old_config)[1:])
+        self._write_endpoints(new_config)
+
+    def validate_members(self, members: Sequence[Member]) -> None:
+        """Raises `ConfigurationError` unless this directory can provision `members`."""
+        config = self._create_config(0, members, 0)
+        if config.certificate_files:
+            self.load_authority()
+
+    def write_new_nodes(self, status: ResizeStatus) -> dict[int, Path]:
+        """Write the files of the machines that a running resize adds, and return each one's node.toml."""
+        paths, generation = {}, status.last_generation
+        for index, member in enumerate(status.target_members):
+            if member.first_generation != generation:
+                continue
+            is_replacement = index < len(status.members) and status.step != "sealed"
+            path = self._get_replacement_path(index, member)
+            path = paths[index] = path if is_replacement or path.exists() else self.get_config_path(index)
+            if not (path.exists() and read_config_file(path).member == member):
+                self._write_new_node(self._create_config(index, status.target_members, generation), path)
+        return paths
+
+    def write_members(self, status: ResizeStatus) -> None:
+        """Record the current members in all files. Node 0 is last, since its file names the others."""
+        changes = {"format_version": 3, "generation": status.generation, "members": status.members}
+        for index, member in reversed(list(enumerate(status.members))):
+            path = self.get_config_path(index)
+            if (
+                path.exists()
+                and (config := read_config_file(path)).member.first_generation == member.first_generation
+            ):
+                config = _convert_config(msgspec.to_builtins(replace(config, **changes)))
+            else:
+                config = self._create_config(index, status.members, status.generation)
+                # A replacement that runs on this machine keeps its data where it was started.
+                directory = self._get_replacement_path(index, member).parent
+                if not config.data_path.is_absolute() and (directory / config.data_path).exists():
+                    config = replace(config, data_directory=f"../{directory.name}/{config.data_directory}")
+                self._write_node_certificate(config, path)
+            if index == 0:
+                self._write_endpoints(config)
+            self._write_config(config)
+
+    def _get_replacement_path(self, node_index: int, member: Member) -> Path:
+        return self.path / f"replacement-{node_index}-{member.first_generation}" / "node.toml"
+
+    def _create_config(self, node_index: int, members: Sequence[Member], generation: int) -> NodeConfig:
+        """A new machine gets the settings of node 0."""
+        fields = msgspec.to_builtins(read_config_file(self.get_config_path(0)))
+        fields["data_directory"] = re.sub(r"^\.\./replacement-\d+-\d+/", "", fields["data_directory"])
+        fields |= {"format_version": 3, "generation": generation, "members": msgspec.to_builtins(members)}
+        return _convert_config(fields | {"node_index": node_index})
+
+    def _write_new_node(self, config: NodeConfig, path: Path) -> None:
+        self._write_node_certificate(config, path)
+        _write_secret(path, msgspec.toml.encode(config))
+
+    def _write_node_certificate(self, config: NodeConfig, path: Path) -> None:
+        """It has the extra names of node 0."""
+        if config.certificate_files:
+            first_config = load_config(self.get_config_path(0))
+            names = [name for name in self._get_host_names(first_config) if name != first_config.member.host]
+            self._write_certificate(config, names, path.parent)
+
+    def _write_endpoints(self, config: NodeConfig) -> None:
         admin_fields = self.load_admin_file()
         admin_fields.pop("node_endpoints", None)
-        admin_fields |= _get_endpoint_fields(new_config)
+        admin_fields |= _get_endpoint_fields(config)
         _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
 
     def _write_authority(self, authority: KeyPair) -> None:
@@ -176,12 +247,14 @@ class ClusterDirectory:
             raise ConfigurationError(f"the cluster in {self.path} does not use TLS")
         return get_host_names(_read_text(Path(config.certificate_files.certificate_file)))
 
-    def _write_certificate(self, config: NodeConfig, extra_names: Sequence[str]) -> None:
+    def _write_certificate(
+        self, config: NodeConfig, extra_names: Sequence[str], directory: Path | None = None
+    ) -> None:
         public_names = [urlsplit(config.public_endpoint).hostname or ""] if config.public_endpoint else []
         host_names = [config.member.host, *public_names, *extra_names]
         authority = self.load_authority()
         key_pair = issue_certificate(authority, config.node_index, host_names)
-        directory = self.get_config_path(config.node_index).parent
+        directory = directory or self.get_config_path(config.node_index).parent
         contents = (authority.certificate, key_pair.certificate, key_pair.key)
         for name, content in zip(_TLS_FILES.values(), contents, strict=True):
             _write_secret(directory / name, content.encode())

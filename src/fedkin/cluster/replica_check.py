@@ -18,6 +18,7 @@ from fedkin.ledger.records import IncarnationRecord
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
+from fedkin.protocol.messages import MAX_NODE_COUNT
 
 _CHECK_INTERVAL_S = 1.0
 _RETRY_INTERVAL_S = 0.1
@@ -31,7 +32,8 @@ _logger = structlog.get_logger()
 
 class GetDigest(msgspec.Struct, frozen=True):
     position: int
-    history_id: str
+    history_id: str | None
+    """None from a node that a resize adds, which has no member in the current log."""
 
 
 class DigestReply(msgspec.Struct, frozen=True):
@@ -57,7 +59,7 @@ class ReplicaCheck:
     def __init__(self, peers: Peers, replica: Replica, database_path: Path) -> None:
         self.can_export = False
         """It needs no confirmation, because the only peer that could give one may need the export first."""
-        self.get_history_id: Callable[[], str] = lambda: ""
+        self.get_history_id: Callable[[], str | None] = lambda: ""
         self._peers = peers
         self._replica = replica
         self._database_path = database_path
@@ -83,7 +85,7 @@ class ReplicaCheck:
             # Any entry makes the digest cover the state. This one names no node, so it changes nothing else.
             # A full log accepts none until a node joins and trims it, so a failure must not block the start.
             with suppress(UnavailableError, OutcomeUnknownError):
-                await ledger.commit(IncarnationRecord(self._peers.node_count, 0, 0))
+                await ledger.commit(IncarnationRecord(MAX_NODE_COUNT, 0, 0))
         while True:
             position, digest = self._replica.state.cluster.position, self._replica.state.cluster.digest
             is_sufficient = self._is_digest_sufficient()
@@ -153,7 +155,7 @@ class ReplicaCheck:
     async def _handle_request(
         self, request: GetDigest, buffers: Sequence[object]
     ) -> tuple[DigestReply, Sequence[bytes]]:
-        if not (ledger := self._ledger) or request.history_id != self.get_history_id():
+        if not (ledger := self._ledger) or request.history_id not in (None, self.get_history_id()):
             return DigestReply(None), ()
         if ledger.is_restoring:
             return DigestReply(None, has_ledger=self._replica.state.cluster.position > 0), ()

@@ -77,15 +77,15 @@ class SnapshotExchange:
         peers.register(CreateSnapshot, self._create_snapshot)
         peers.register(ReadSnapshot, self._read_snapshot)
 
-    async def restore_snapshot(self) -> None:
-        """Install a snapshot that is ahead of this node's state, retrying until a peer delivers one."""
-        if self._peers.node_count == 1:
+    async def restore_snapshot(self, is_needed: Callable[[], bool] = lambda: True) -> None:
+        """Install a snapshot that is ahead of this node's state, retrying while it `is_needed`."""
+        if self._peers.linked_count == 1 and not self._peers.node_index:
             raise ConfigurationError(
                 "ledger.sqlite is missing or older than the log, and one node has no peer: restore a backup"
             )
         replica = self._replica
         async with self.transfer_lock:
-            while True:
+            while is_needed():
                 cluster = replica.state.cluster
                 request = CreateSnapshot(self._peers.node_index)
                 senders = choose_snapshot_senders(self.get_peer_statuses(), cluster.position + 1)
@@ -96,7 +96,7 @@ class SnapshotExchange:
 
     def get_peer_statuses(self) -> dict[int, PeerStatus]:
         peers = self._peers
-        indexes = (index for index in range(peers.node_count) if index != peers.node_index)
+        indexes = (index for index in range(peers.linked_count) if index != peers.node_index)
         return {index: status for index in indexes if (status := peers.get_status(index))}
 
     @asynccontextmanager

@@ -27,7 +27,10 @@ _logger = structlog.get_logger()
 async def wait_for_upgraded_peers(config: NodeConfig) -> None:
     """Return once the ledger and the fragments may be opened. It changes no file."""
     has_data = (config.data_path / "ledger.sqlite").exists()
-    if config.node_count == 1 or not has_data or read_protocol_version(config) >= PROTOCOL_VERSION:
+    # Only this release resizes a cluster.
+    if config.node_count == 1 or not has_data or config.generation or any(config.data_path.glob("etcd-*")):
+        return
+    if read_protocol_version(config) >= PROTOCOL_VERSION:
         return
     async with accept_waiting_peers(config) as endpoint:
         await _wait_until_no_peer_blocks(config, endpoint)

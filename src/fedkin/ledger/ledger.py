@@ -49,11 +49,10 @@ class Ledger:
         min_commit_timeout_s: float = 0.0,
     ) -> None:
         self.log = log
-        # The embedded log syncs one entry at a time, so smaller ones would only wait longer.
-        max_queue_delay_s = _MAX_QUEUE_DELAY_S if len(replica.state.cluster.nodes) > 1 else None
+        self._replica = replica
         self.appender = Appender(
             log,
-            max_queue_delay_s,
+            self._get_max_queue_delay_s(),
             min_commit_timeout_s,
             lambda: get_formats(replica.state.cluster.level).log_entry,
         )
@@ -67,7 +66,6 @@ class Ledger:
         """The monotonic time at which the last committed report began. The state is at least that new."""
         self.applied_at = -math.inf
         """The monotonic time of the last entry. With a quorum, there is one about every second."""
-        self._replica = replica
         self._listener = listener
         self._restore_snapshot = restore_snapshot
         self._position_changed = asyncio.Event()
@@ -91,7 +89,8 @@ class Ledger:
         """Return once every record committed before this call is applied. Raises `UnavailableError`."""
         try:
             async with asyncio.timeout(timeout_s):
-                await self.wait_for_position(await self._barrier.get_position())
+                while not await self._pass_barrier():
+                    pass
         except TimeoutError:
             raise UnavailableError(
                 f"no quorum confirmed the ledger's position within {timeout_s} s"
@@ -104,13 +103,33 @@ class Ledger:
         while self._replica.state.cluster.position < position:
             await self._position_changed.wait()
 
+    def _get_generation(self) -> int:
+        return self._replica.state.cluster.configuration.generation
+
+    def _get_max_queue_delay_s(self) -> float | None:
+        """The embedded log syncs one entry at a time, so smaller ones would only wait longer."""
+        return _MAX_QUEUE_DELAY_S if self._replica.state.cluster.node_count > 1 else None
+
+    async def _pass_barrier(self) -> bool:
+        """Return False if the log turns out to be sealed, since the next one may have later entries."""
+        generation = self._get_generation()
+        position = await self._barrier.get_position()
+        while generation == self._get_generation():
+            if self._replica.state.cluster.position >= position:
+                return True
+            await self._position_changed.wait()
+        return False
+
     async def _follow_log(self) -> None:
         entry_count = 0
         while True:
+            generation = self._get_generation()
             try:
                 async with aclosing(self.log.subscribe(self._replica.state.cluster.position)) as entries:
                     async for position, data in entries:
                         self._apply_entry(position, data)
+                        if generation != self._get_generation():
+                            break
                         entry_count += 1
                         if entry_count % _ENTRIES_PER_YIELD == 0:
                             await asyncio.sleep(0)
@@ -121,6 +140,8 @@ class Ledger:
                 self._listener.handle_reset()
                 self.is_restoring = False
                 self._notify_position()
+            if generation != self._get_generation():
+                self.appender.handle_seal(self._get_max_queue_delay_s())
 
     def _apply_entry(self, position: int, data: bytes) -> None:
         self.applied_at = time.monotonic()

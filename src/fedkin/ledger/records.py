@@ -5,7 +5,7 @@ result of an append is unknown.
 """
 
 import random
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress, RandomId
 from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import InvalidRequestError
+from fedkin.protocol.members import Member
 from fedkin.protocol.messages import FederationSettings, Location, Phase
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import (
@@ -108,6 +109,8 @@ class UploadRecord(_Record, frozen=True):
     parity_count: int = 0
     """The symbols that each holder has synced beyond its slice. See `Grid`."""
     basis: BlendBasis | None = None
+    placements: list[tuple[int, dict[int, int], int]] = []
+    """As in `RoundRecord`. They replace `holder_incarnations` and `parity_count`, which name no layout."""
 
 
 class ModelRecord(_Record, frozen=True):
@@ -489,6 +492,8 @@ class IncarnationRecord(_Record, frozen=True):
     node_index: int
     expected_incarnation: int
     incarnation: int
+    first_generation: int = 0
+    """See `Member.first_generation`."""
 
 
 class ProgressRecord(_Record, frozen=True):
@@ -509,6 +514,53 @@ class LevelRecord(_Record, frozen=True):
     """Raises the level by one. Its entry has the previous level's format, since it may be rejected."""
 
     level: int
+
+
+class ResizeRecord(_Record, frozen=True):
+    """Begins a resize to `members`."""
+
+    generation: int
+    members: list[Member]
+    source_members: list[Member]
+    """The present addresses, which may be only in node.toml so far."""
+
+
+ResizeAction: TypeAlias = Literal["convert", "suspend", "seal", "finish", "cancel"]
+
+
+class ResizeStepRecord(_Record, frozen=True):
+    """Ends the step that began at `step_position`. Nodes read no later entry of a sealed log."""
+
+    generation: int
+    action: ResizeAction
+    step_position: int = 0
+    stopped_nodes: list[int] = []
+    """The removed nodes that are known to have applied the seal, and so serve no stale read."""
+
+
+class FounderRecord(_Record, frozen=True):
+    """Requests a node's one permission to bootstrap its member of the target's log."""
+
+    generation: int
+    node_index: int
+    founder_id: str
+
+
+class StandbyRecord(_Record, frozen=True):
+    """The machine that replaces a node has copied that node's data, and can take over."""
+
+    generation: int
+    node_index: int
+    step_position: int
+
+
+class ConvertedRecord(_Record, frozen=True):
+    """A node has the whole history, its target fragments up to `step_position`, and the target's log."""
+
+    generation: int
+    node_index: int
+    incarnation: int
+    step_position: int
 
 
 Record: TypeAlias = (
@@ -543,6 +595,11 @@ Record: TypeAlias = (
     | ChainClaimRecord
     | ChainConfirmationRecord
     | ChainConflictRecord
+    | ResizeRecord
+    | ResizeStepRecord
+    | FounderRecord
+    | StandbyRecord
+    | ConvertedRecord
     | ManifestRecord
     | AuditRecord
     | RenewalRecord

@@ -18,6 +18,7 @@ from fedkin.ledger.records import (
     ChainConflictRecord,
     ChangeLogRecord,
     ColdStartRecord,
+    ConvertedRecord,
     CopiedDiskRecord,
     CopiedModelsRecord,
     CredentialRecord,
@@ -27,6 +28,7 @@ from fedkin.ledger.records import (
     ExtensionRecord,
     FederationRecord,
     FenceRecord,
+    FounderRecord,
     ImportPageRecord,
     ImportRowsRecord,
     ImportUploadsRecord,
@@ -41,9 +43,12 @@ from fedkin.ledger.records import (
     ProgressRecord,
     Record,
     RenewalRecord,
+    ResizeRecord,
+    ResizeStepRecord,
     RollbackRecord,
     RoundRecord,
     SettingsRecord,
+    StandbyRecord,
     TokenCheckRecord,
     TokenRecord,
     TokenRevocationRecord,
@@ -63,6 +68,7 @@ from fedkin.ledger.rules import (
     nodes,
     renewals,
     replacement,
+    resize,
     rounds,
     tokens,
     uploads,
@@ -145,6 +151,12 @@ class StateMachine:
                 return Outcome(nodes.apply_incarnation(state, record))
             case LevelRecord():
                 return Outcome(levels.apply_level(state.cluster, record))
+            case ResizeRecord():
+                return Outcome(resize.apply_resize(state.cluster, record))
+            case ResizeStepRecord():
+                return Outcome(resize.apply_step(state.cluster, record))
+            case FounderRecord() | StandbyRecord() | ConvertedRecord():
+                return Outcome(resize.apply_node_report(state.cluster, record))
             case ErasureRecord():
                 return erasure.apply_erasure(state, changes, record)
             case ErasedInputsRecord():

@@ -18,6 +18,8 @@ class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     etcd_client_port: Port
     etcd_peer_port: Port
     zone: Zone | None = None
+    first_generation: Annotated[int, msgspec.Meta(ge=0, lt=2**23)] = 0
+    """That of the resize which has added this machine. It tells apart the machines of one node index."""
 
     @property
     def ports(self) -> tuple[int, ...]:

@@ -6,6 +6,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from fedkin.protocol.error_details import Location as Location
 from fedkin.protocol.error_details import Receipt as Receipt
+from fedkin.protocol.resize import ResizeStatus
 from fedkin.protocol.schema import Encoding, TensorSpec
 
 WeightingRule = Literal["adaptive", "fedamp", "fedaghn"]
@@ -247,6 +248,8 @@ class ClusterStatus(Struct, frozen=True):
     """Federations that lack old uploads and lineages of their move or restore."""
     level: int = 0
     """Selects the formats that the nodes write. A node can run any release that supports it."""
+    resize: ResizeStatus | None = None
+    """None unless a resize is running."""
 
 
 class FragmentReport(Struct, frozen=True):

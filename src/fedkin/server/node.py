@@ -12,6 +12,8 @@ import structlog
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.generations import apply_configured_members
 from fedkin.cluster.history_exchange import HistoryExchange
+from fedkin.cluster.membership.log_chain import LogChain
+from fedkin.cluster.membership.log_directories import prepare_data_directory
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
@@ -62,6 +64,8 @@ from fedkin.server.operations.service import SyncService
 from fedkin.server.operations.usage import UsageReport
 from fedkin.server.replacement.driver import RollbackDriver
 from fedkin.server.replacement.first_models import FirstModels
+from fedkin.server.resize.driver import ResizeDriver
+from fedkin.server.resize.service import get_resize_status
 from fedkin.server.stand_ins.stand_ins import StandIns
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
@@ -89,6 +93,7 @@ class Node:
         self.config = config
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         peers = Peers(config)
+        prepare_data_directory(config)
         self._membership = Membership(config, peers)
         self._old_segments = OldSegments(config)
         peers.register_channel(SPACE_CHANNEL_NAME, functools.partial(send_estimate, self._old_segments))
@@ -115,7 +120,8 @@ class Node:
         )
         context = self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments)
         self._replica_check = ReplicaCheck(peers, replica, config.data_path / "ledger.sqlite")
-        self._replica_check.get_history_id = self._membership.get_history_id
+        self.logs = LogChain(config, peers, replica, self._membership)
+        self._replica_check.get_history_id = self.logs.get_history_id
         self._snapshots = SnapshotExchange(
             peers, replica, config.data_path / SNAPSHOT_DIRECTORY_NAME, lambda: self._replica_check.can_export
         )
@@ -145,6 +151,7 @@ class Node:
         self.stale_reads = StaleReadTracker(context)
         self.archive = ArchiveService(context, self._replica_check)
         self.usage = UsageReport(context, self.storage)
+        self._resize = ResizeDriver(context, self.logs, self.conversion, self._catch_up)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
         self._expiry_times = read_expiry_times(config).values()
@@ -171,6 +178,7 @@ class Node:
         return (
             context.peers.local_status.is_serving
             and context.is_serving
+            and context.is_member
             and context.has_peer_quorum
             and context.ledger.appender.get_stall_duration_s() < _MAX_READY_STALL_S
         )
@@ -184,22 +192,29 @@ class Node:
                 tasks.create_task(self._publish_status())
                 tasks.create_task(monitor_disk_space(context))
                 await context.peers.start()
-                log = await self._membership.join()
+                tasks.create_task(self.logs.run())
+                await self.logs.wait_until_joined()
                 context.ledger = Ledger(
-                    log,
+                    self.logs,
                     context.replica,
                     self,
-                    self._snapshots.restore_snapshot,
+                    functools.partial(self._snapshots.restore_snapshot, self.logs.needs_snapshot),
                     2 * self.config.election_timeout_ms / 1000,
                 )
-                tasks.create_task(self._membership.run())
                 tasks.create_task(context.ledger.run())
                 tasks.create_task(write_checkpoints(context))
                 tasks.create_task(maintain_history(context))
                 tasks.create_task(self._replica_check.run(context.ledger))
                 await self._replica_check.wait_until_confirmed()
-                await confirm_disk(context, self._membership)
-                await self._apply_log(self._membership.incarnation)
+                tasks.create_task(self._history_exchange.run())  # A new log opens only after that copy.
+                if membership := self.logs.membership:
+                    await confirm_disk(context, membership)
+                tasks.create_task(self._resize.run())
+                if self.logs.is_acting:  # Otherwise it is a replacement, which copies the fragments first.
+                    await self._register_disk()
+                tasks.create_task(self._catch_up.run())
+                await self._register_disk()
+                tasks.create_task(self._register_disk_after_standby())
                 tasks.create_task(self._trimmer.run())
                 await self.archive.wait_for_start_check()
                 _logger.info("node_serving", position=context.state.cluster.position)
@@ -210,7 +225,6 @@ class Node:
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self.models.rebuild_model))
                 tasks.create_task(RollbackDriver(context, self.coordinator, self.reader).run())
-                tasks.create_task(self._history_exchange.run())
                 tasks.create_task(
                     collect_fragments(context, self._purge, lambda: self._old_segments.is_present)
                 )
@@ -219,14 +233,12 @@ class Node:
                 tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
                 tasks.create_task(self._old_segments.remove_when_unused(context.peers))
                 tasks.create_task(self.coordinator.run())
-                tasks.create_task(self._catch_up.run())
                 tasks.create_task(self.stand_ins.run())
                 tasks.create_task(self.conversion.remove_retired_layouts())
                 await self._fatal_error
         finally:
             context.incarnation = 0
             await context.peers.close()
-            await self._membership.close()
             await asyncio.to_thread(context.fragments.close)
             await asyncio.to_thread(context.replica.database.close)
 
@@ -243,12 +255,14 @@ class Node:
             self._catch_up.handle_round(pack_upload(outcome.upload, 0, 0))
 
     def handle_entry_end(self) -> None:
+        self.logs.update_peers()
         self._check_incarnation()
         self._catch_up.update_copiers()
 
     def handle_reset(self) -> None:
         cluster = self.context.state.cluster
         cluster.configuration = apply_configured_members(self.config, cluster.configuration)
+        self.logs.update_peers()
         self._check_incarnation()
         self.context.registry.rebuild_runtimes()
         self.caches.needs_warming = True
@@ -259,7 +273,7 @@ class Node:
         if self.config.public_endpoint:
             return [self.config.public_endpoint]
         statuses = self.context.peers.get_serving_nodes()
-        return [self.config.get_endpoint(index) for index in statuses if is_usable_endpoint(statuses[index])]
+        return [self.context.get_endpoint(index) for index in statuses if is_usable_endpoint(statuses[index])]
 
     def get_queue_delays_s(self) -> dict[int, float]:
         """Return the `queue_delay_s` of each node that can complete a sync, by node index.
@@ -276,11 +290,11 @@ class Node:
         return self._get_node_status(self.config.node_index)
 
     async def get_cluster_status(self) -> ClusterStatus:
-        nodes = [self._get_node_status(index) for index in range(self.config.node_count)]
+        nodes = [self._get_node_status(index) for index in range(self.context.peers.node_count)]
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
         state = self.context.state
         phases = {name: federation.lifecycle.phase for name, federation in sorted(state.federations.items())}
-        zones = list_zone_statuses(self.config.configuration, nodes, self.context.peers.round_trips_s)
+        zones = list_zone_statuses(state.cluster.configuration, nodes, self.context.peers.round_trips_s)
         return ClusterStatus(
             nodes,
             any(status.has_quorum for status in self.context.peers.get_serving_nodes().values()),
@@ -295,6 +309,7 @@ class Node:
             zones=zones,
             can_lose_any_zone=bool(zones) and all(zone.can_be_lost for zone in zones),
             archive=self.archive.get_status(),
+            resize=get_resize_status(self.context) if state.cluster.resize else None,
             rehearsal_federations=[name for name in phases if state.federations[name].lifecycle.is_rehearsal],
             fenced_federations=[name for name in phases if state.federations[name].lifecycle.is_fenced],
             level=state.cluster.level,
@@ -303,17 +318,34 @@ class Node:
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
         return await verify_uploads(self.context, self.reader, after_upload_id, limit, shard)
 
-    async def _apply_log(self, incarnation: int) -> None:
+    async def _register_disk(self) -> None:
         """Apply the whole log and register this node's disk. Only then may the node answer."""
         context, node_index = self.context, self.config.node_index
         while not context.incarnation:
+            while not self.logs.is_acting:
+                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with suppress(UnavailableError, OutcomeUnknownError):
                 await context.ledger.wait_until_current()
-                registered = context.state.cluster.nodes[node_index].incarnation
+                if not self.logs.is_acting:
+                    continue
+                registered, incarnation = (
+                    context.state.cluster.nodes[node_index].incarnation,
+                    self.logs.incarnation,
+                )
                 if registered == incarnation:
                     context.incarnation = incarnation
+                    self._catch_up.handle_reset()  # Until now, a holder's bit could mean another disk.
                 else:
-                    await context.ledger.commit(IncarnationRecord(node_index, registered, incarnation))
+                    first_generation = self.config.member.first_generation
+                    await context.ledger.commit(
+                        IncarnationRecord(node_index, registered, incarnation, first_generation)
+                    )
+
+    async def _register_disk_after_standby(self) -> None:
+        """A machine acts again if its replacement is suspended or cancelled."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            await self._register_disk()
 
     def _has_whole_ledger(self) -> bool:
         """Whether this node serves in a quorum, with all history. Any thread may call it."""
@@ -328,13 +360,18 @@ class Node:
     def _check_incarnation(self) -> None:
         """The fragments of a superseded incarnation make no upload durable."""
         context, node_index = self.context, self.config.node_index
-        if context.incarnation not in (0, context.state.cluster.nodes[node_index].incarnation):
+        if not self.logs.is_acting:
+            context.incarnation = 0
+        elif (
+            context.incarnation and context.incarnation != context.state.cluster.nodes[node_index].incarnation
+        ):
             raise ConfigurationError(
                 f"another machine has registered its disk as node {node_index}: stop one of the two"
             )
 
     async def _publish_status(self) -> None:
         while True:
+            self._link_check.node_count = self.context.peers.node_count
             self._link_check.update_links(self.context.peers.get_serving_nodes())
             self.context.peers.local_status = status = self._get_peer_status()
             self._slow_nodes = list_slow_nodes(self.context.peers)
@@ -348,7 +385,7 @@ class Node:
         return PeerStatus(
             is_serving=context.is_serving,
             has_quorum=self.is_serving,
-            is_voting=self._membership.is_voting,
+            is_voting=self.logs.is_voting(context.state.cluster.configuration.generation),
             is_disk_full=context.fragments.is_full,
             is_in_sync=self._catch_up.is_in_sync,
             applied_position=context.state.cluster.position,
@@ -364,7 +401,13 @@ class Node:
             store_latencies_s=self._links.get_store_latencies_s(),
             round_trips_s=context.peers.round_trips_s,
             is_partitioned=context.is_serving and not context.has_peer_quorum,
-            reachable_nodes=self._membership.list_reachable_nodes(),
+            reachable_nodes=self.logs.membership.list_reachable_nodes() if self.logs.membership else (),
+            generation=self.logs.synced_status.generation,
+            last_generation=self.logs.synced_status.last_generation,
+            oldest_generation=self.logs.synced_status.oldest_generation,
+            is_target_voting=self._resize.is_target_voting,
+            unconverted_count=self._resize.count_unconverted_uploads(),
+            resize_error=self._resize.error,
             linked_nodes=self._link_check.linked_nodes,
             has_broken_link=self._link_check.has_broken_link,
             is_short_of_space=is_short_of_space(context),
@@ -387,8 +430,8 @@ class Node:
         )
 
     def _get_node_status(self, node_index: int) -> NodeStatus:
-        endpoint, zone = self.config.get_endpoint(node_index), self.config.members[node_index].zone
         (report,) = self.context.state.cluster.nodes[node_index : node_index + 1] or [NodeState()]
+        endpoint, zone = self.context.get_endpoint(node_index), self.context.peers.members[node_index].zone
         if not (status := self.context.peers.get_status(node_index)):
             return NodeStatus(
                 node_index,

@@ -17,6 +17,7 @@ import uvloop
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.derived_certificates import add_derived_certificates
+from fedkin.cluster.membership.log_directories import apply_saved_members, erase_data_directory
 from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import FedkinError
@@ -46,7 +47,7 @@ def run_node(config: NodeConfig) -> None:
     with closing(log_writer):
         try:
             sync_data_directory(config.data_path)
-            uvloop.run(_serve_node(add_derived_certificates(config)))
+            uvloop.run(_serve_node(add_derived_certificates(apply_saved_members(config))))
         except Exception as error:
             _log_fatal_error(error)
             sys.exit(1)
@@ -60,7 +61,7 @@ def _create_empty_wal_files(data_path: Path) -> None:
     # An ended thread's connection stays open until it is collected, since its statement cache is a cycle.
     gc.unfreeze()
     gc.collect()
-    for path in (*data_path.glob("*.sqlite"), *data_path.glob("etcd/*.sqlite")):
+    for path in (*data_path.glob("*.sqlite"), *data_path.glob("etcd*/*.sqlite")):
         with suppress(OSError), path.with_name(f"{path.name}-wal").open("xb") as file:
             # As SQLite does, so that the database's owner can open it after a run as root.
             status = path.stat()
@@ -95,9 +96,14 @@ async def _serve_node(config: NodeConfig) -> None:
             monitor_certificates(config),
         )
         background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
+        removal = tasks.create_task(node.logs.wait_until_unneeded())
+        removal.add_done_callback(lambda _: stop_event.set())
         await serve_http(node, stop_event)
-        for task in background_tasks:
+        for task in (*background_tasks, removal):
             task.cancel()
+    if not removal.cancelled():
+        await asyncio.to_thread(erase_data_directory, config)
+        _logger.info("node_removed")
     _logger.info("node_stopped")
 
 

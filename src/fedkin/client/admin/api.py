@@ -44,6 +44,7 @@ from fedkin.protocol.messages import (
     ModelInfo,
 )
 from fedkin.protocol.names import validate_name
+from fedkin.protocol.resize import ResizeRequest, ResizeStatus
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
 from fedkin.protocol.shapes import Shapes
 from fedkin.protocol.tokens import NAMED_TOKEN_PREFIX
@@ -81,7 +82,7 @@ class AdminApi:
         on_outage: Callable[[str], None] | None = None,
         node_endpoints: Sequence[str] = (),
     ) -> None:
-        self._unverified_node_endpoints = set(node_endpoints)
+        self._unverified_node_endpoints = list(node_endpoints)
         self.node_endpoints = list(node_endpoints)
         self._token = admin_token
         self.endpoints = list(endpoints)
@@ -117,6 +118,17 @@ class AdminApi:
 
     def list_federations(self) -> list[FederationInfo]:
         return self._fetch_message(Request("GET", "/v1/federations"), list[FederationInfo])
+
+    def get_resize_status(self) -> ResizeStatus:
+        return self._fetch_message(Request("GET", "/v1/cluster/resize"), ResizeStatus)
+
+    def begin_resize(self, request: ResizeRequest) -> ResizeStatus:
+        body = msgspec.json.encode(request)
+        return self._fetch_message(Request("PUT", "/v1/cluster/resize", [body]), ResizeStatus)
+
+    def cancel_resize(self, generation: int) -> ResizeStatus:
+        request = Request("DELETE", f"/v1/cluster/resize?generation={generation}")
+        return self._fetch_message(request, ResizeStatus)
 
     def get_restore_report(self, name: str) -> RestoreReport:
         body = self._fetch_response(Request("GET", f"{get_path(name)}/restore-report")).body
@@ -407,17 +419,15 @@ class AdminApi:
         call = self._transport.send(
             Request("GET", "/v1/cluster"), lambda each: decode_json(each.body, ClusterStatus)
         )
-        expected, found = (
-            self._unverified_node_endpoints,
-            {node.endpoint for node in run_blocking(call).nodes},
-        )
+        found = {node.endpoint for node in run_blocking(call).nodes}
+        expected = set(self._unverified_node_endpoints[: len(found)])  # A resize removes the last nodes.
         if len(expected - found) > len(expected) // 2:
             raise ConfigurationError(
                 f"{', '.join(self.endpoints)} leads to another cluster than the admin file's: its nodes are "
                 f"{', '.join(sorted(found))}, but node_endpoints is {', '.join(sorted(expected))}. Switch "
                 "the load balancer, or set endpoints in the admin file to those nodes"
             )
-        self._unverified_node_endpoints = set()
+        self._unverified_node_endpoints = []
 
 
 def get_path(federation: str, client_id: str | None = None) -> str:

@@ -66,6 +66,11 @@ class Response:
     def list_healthy_endpoints(self) -> list[str]:
         return self.headers.get("Fedkin-Endpoints", "").replace(",", " ").split()
 
+    def get_resized_node_count(self) -> int | None:
+        """Return None unless the cluster has been resized."""
+        text = self.headers.get("Fedkin-Node-Count", "")
+        return int(text) if len(text) <= 2 and text.isdecimal() else None
+
 
 @dataclass(eq=False, slots=True)
 class Attempt:

@@ -53,7 +53,7 @@ def merge_endpoints(known: list[str], node_count: int, responder: str, healthy: 
     """Return the endpoints to use after `responder` has listed the healthy nodes.
 
     Nothing is learned through a proxy or load balancer, whose URL is not in the list, or from a list of more
-    nodes than the client was given: its operator has chosen its route.
+    nodes than `node_count`: unless a resize has added them, the client's operator has chosen its route.
     """
     scheme = responder.partition("//")[0]
     if (
@@ -133,7 +133,8 @@ class FollowingTransport(Transport):
                     )
                 raise
             healthy = response.list_healthy_endpoints()
-            endpoints = merge_endpoints(learned.endpoints, learned.node_count, response.endpoint, healthy)
+            node_count = response.get_resized_node_count() or learned.node_count
+            endpoints = merge_endpoints(learned.endpoints, node_count, response.endpoint, healthy)
             if learned is self._learned and (endpoints != learned.endpoints or learned.fallback):
                 await self._use_endpoints(replace(learned, endpoints=endpoints, fallback=None))
             return result

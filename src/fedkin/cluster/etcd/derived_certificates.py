@@ -1,9 +1,10 @@
-"""Certificates for the etcd of a loopback cluster that a release before 0.3.0 created without any.
+"""Certificates for the etcd of a loopback cluster without any: it had one node, or is older than 0.3.0.
 
 Every node derives the same CA key from `peer_secret`, so they need no exchange and no writable directory.
 """
 
 import ctypes
+import functools
 import hmac
 import os
 
@@ -18,13 +19,19 @@ def add_derived_certificates(config: NodeConfig) -> NodeConfig:
     """Return `config` with `etcd_tls`, if it needs one. Its files last as long as this process."""
     if config.node_count == 1 or config.certificate_files:
         return config
-    secret = hmac.digest(config.peer_secret.encode(), f"etcd CA {config.cluster_id}".encode(), "sha256")
+    files = _derive_files(config.peer_secret, config.cluster_id, config.node_index, config.member.host)
+    return replace(config, etcd_tls=files)
+
+
+@functools.cache
+def _derive_files(peer_secret: str, cluster_id: str, node_index: int, host: str) -> TlsFiles:
+    secret = hmac.digest(peer_secret.encode(), f"etcd CA {cluster_id}".encode(), "sha256")
     # 31 bytes are below the order of the curve.
     key = ec.derive_private_key(1 + int.from_bytes(secret[:31]), ec.SECP256R1())
-    authority = create_authority(config.cluster_id, key)
-    key_pair = issue_certificate(authority, config.node_index, [config.member.host], CA_VALIDITY)
+    authority = create_authority(cluster_id, key)
+    key_pair = issue_certificate(authority, node_index, [host], CA_VALIDITY)
     paths = map(_create_memory_file, (authority.certificate, key_pair.certificate, key_pair.key))
-    return replace(config, etcd_tls=TlsFiles(*paths))
+    return TlsFiles(*paths)
 
 
 def _create_memory_file(content: str) -> str:

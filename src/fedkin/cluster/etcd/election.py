@@ -16,7 +16,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.raft_transport import RaftTransport
-from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
+from fedkin.cluster.network.peers import GenerationPeers, PeerError, PeerStatus
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.messages import RaftMessage
 from fedkin.ledger.placement.durability import get_quorum_size
@@ -60,9 +60,9 @@ class EarlyElection:
         self._connections = connections
         self._timeout_s = connections[0].timeouts.election_s
         self._transport = RaftTransport(config)
-        self._peers: Peers | None = None
+        self._peers: GenerationPeers | None = None
 
-    def register_peers(self, peers: Peers) -> None:
+    def register_peers(self, peers: GenerationPeers) -> None:
         async def handle_request(
             request: ProbeMembers, buffers: Sequence[object]
         ) -> tuple[bool, Sequence[bytes]]:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import structlog
 
-from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.network.peers import GenerationPeers
 from fedkin.cluster.network.round_trips import find_central_nodes
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
@@ -50,10 +50,12 @@ class CommitDelays:
 
 
 class Leadership:
-    def __init__(self, connections: Sequence[EtcdConnection], peers: Peers, delays: CommitDelays) -> None:
+    def __init__(
+        self, connections: Sequence[EtcdConnection], peers: GenerationPeers, delays: CommitDelays
+    ) -> None:
         self._connections = connections
         self._local = connections[peers.node_index]
-        self._peers = peers
+        self._peers = peers.all_peers
         self._delays = delays
 
     async def transfer(self) -> None:
@@ -69,7 +71,9 @@ class Leadership:
             indexes := indexes
             or [index for index in self._find_central_nodes() if index not in slow_nodes][:1]
         ):
-            await self._transfer_leadership([self._connections[index] for index in indexes])
+            await self._transfer_leadership(
+                [each for index, each in enumerate(self._connections) if index in indexes]
+            )
 
     def _find_central_nodes(self) -> list[int]:
         """A node whose disk outweighs its position would pass the leadership back."""

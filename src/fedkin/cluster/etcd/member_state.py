@@ -89,7 +89,7 @@ class MembershipState(msgspec.Struct, kw_only=True):
 
 def get_etcd_directory(config: NodeConfig) -> Path:
     """The state file is stored beside etcd's data, so that losing or restoring one affects the other."""
-    return config.data_path / "etcd"
+    return config.data_path / (f"etcd-{config.generation}" if config.generation else "etcd")
 
 
 def lock_data_directory(config: NodeConfig) -> None:
@@ -105,7 +105,11 @@ def lock_data_directory(config: NodeConfig) -> None:
 
 
 def write_bootstrap_marker(config: NodeConfig) -> None:
-    """Permit the node to found the cluster, once. Nothing else ever writes the phase `bootstrap`."""
+    """Permit the node to found the cluster, once."""
+    if config.generation:
+        raise ConfigurationError(
+            f"node {config.node_index} belongs to a resized cluster: start it without bootstrapping it"
+        )
     try:
         create_directory(config.data_path, 0o700)
         if names := sorted(path.name for path in config.data_path.iterdir() if path.name != "lost+found"):
@@ -114,13 +118,18 @@ def write_bootstrap_marker(config: NodeConfig) -> None:
                 "only a node of a new cluster is bootstrapped. If the cluster has never had a quorum, "
                 "stop the node, empty that directory and repeat this command"
             )
-        state = _create_empty_state(config)
-        state.phase, state.incarnation = "bootstrap", 1
-        state.etcd_peer_url = config.get_etcd_peer_url(config.node_index)
-        state.disk_versions[config.node_index] = (1, 0)
-        _write_state(_get_state_path(config), _encode_state(state))
+        write_bootstrap_state(config)
     except OSError as error:
         raise ConfigurationError(f"cannot prepare data_directory {config.data_path}: {error}") from error
+
+
+def write_bootstrap_state(config: NodeConfig) -> None:
+    """A second use for one node and generation could make its member vote twice. Raises `OSError`."""
+    state = _create_empty_state(config)
+    state.phase, state.incarnation = "bootstrap", 1
+    state.etcd_peer_url = config.get_etcd_peer_url(config.node_index)
+    state.disk_versions[config.node_index] = (1, 0)
+    _write_state(_get_state_path(config), _encode_state(state))
 
 
 def read_protocol_version(config: NodeConfig) -> int:

@@ -21,7 +21,7 @@ from fedkin.cluster.etcd.process import EtcdProcess, get_member_directory
 from fedkin.cluster.etcd.raft_transport import RaftTransport
 from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.cluster.etcd.wal import read_raft_state
-from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.cluster.network.peers import GenerationPeers, PeerError
 from fedkin.ledger.etcd.messages import RaftMessage, SnapshotFile
 
 _SNAPSHOT_MESSAGE_TYPE = 7
@@ -41,7 +41,7 @@ class SendRaftSnapshot(msgspec.Struct, frozen=True):
 
 
 class SnapshotRelay:
-    def __init__(self, config: NodeConfig, peers: Peers) -> None:
+    def __init__(self, config: NodeConfig, peers: GenerationPeers) -> None:
         self._config = config
         self._peers = peers
         self._directory = get_member_directory(config)

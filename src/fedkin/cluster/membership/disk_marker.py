@@ -11,6 +11,7 @@ import fcntl
 import math
 import os
 import struct
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -30,12 +31,16 @@ _GENERATION_FIELD = struct.Struct("@L")
 _FS_IOC_GETVERSION = 0x80007601 | _GENERATION_FIELD.size << 16
 _BTRFS_SUPER_MAGIC = 0x9123683E
 
+_marker_lock = threading.Lock()
+"""During a resize, the members of two logs read and renew the marker."""
+
 
 def read_copy_id(data_path: Path) -> str:
     """Return an id that differs between copies and survives a restart, or "" if `data_path` is no copy."""
     path = data_path / _MARKER_NAME
     try:
-        identity, content = _read_identity(path), _read_marker(path)
+        with _marker_lock:
+            identity, content = _read_identity(path), _read_marker(path)
     except FileNotFoundError:
         return ""
     except OSError as error:
@@ -58,7 +63,11 @@ def get_copy_time_s(copy_id: str) -> float:
 
 def write_marker(data_path: Path) -> None:
     """From now on `data_path` is no copy. Raises `OSError`."""
-    path = data_path / _MARKER_NAME
+    with _marker_lock:
+        _replace_marker(data_path / _MARKER_NAME)
+
+
+def _replace_marker(path: Path) -> None:
     new_path = path.with_suffix(".new")
     # rsync compares modification times in whole seconds.
     modified_at_s = max(time.time(), path.stat().st_mtime + 1 if path.exists() else 0)

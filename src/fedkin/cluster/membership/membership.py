@@ -4,35 +4,43 @@ import asyncio
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
+
 from fedkin.cluster import upgrade_check
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.etcd.member_state import StateFile, get_etcd_directory, lock_data_directory
+from fedkin.cluster.etcd.member_state import StateFile, get_etcd_directory
+from fedkin.cluster.etcd.purge import purge_etcd_files
 from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.membership.disk_marker import write_marker
+from fedkin.cluster.membership.remote_log import LogServer
 from fedkin.cluster.membership.supervisor import EtcdSupervisor
 from fedkin.cluster.membership.witness import DiskWitness
-from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.network.peers import GenerationPeers, Peers
 from fedkin.ledger.etcd.log import EtcdLog
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import Log
 from fedkin.protocol.errors import ConfigurationError
 
 _MARKER_INTERVAL_S = 1.0
+_PURGE_POLL_INTERVAL_S = 0.2
+
+
+class GetEtcdClusterId(msgspec.Struct, frozen=True):
+    """Asked by a node that uses the log without being its member."""
 
 
 class Membership:
-    """Construct it before `peers.start()` and any use of the disk, then call `join`, `run` and `close`."""
+    """A node's member in the log of `config.generation`. Call `join`, `run` and `close`."""
 
     def __init__(self, config: NodeConfig, peers: Peers) -> None:
         self._config = config
-        # Before any file is written, since bootstrap needs an empty data directory.
         etcd_version = find_etcd().version if config.node_count > 1 else None
-        lock_data_directory(config)
         self._state_file = StateFile(config)
-        self._witness = DiskWitness(config, peers, self._state_file, etcd_version)
-        self._peers = peers
+        self._peers = GenerationPeers(peers, config.generation)
+        self._witness = DiskWitness(config, self._peers, self._state_file, etcd_version)
         peers.register_channel(upgrade_check.CHANNEL_NAME, lambda channel: None)
         self._supervisor: EtcdSupervisor | None = None
+        self._embedded_log: EmbeddedLog | None = None
         self._marker_writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="disk-marker")
         self._resources = contextlib.AsyncExitStack()
 
@@ -46,6 +54,10 @@ class Membership:
         """After `join`, the id of the node's history if it began with copied disks, and otherwise empty."""
         history = self._state_file.state.history
         return history.id if history and history.founders else ""
+
+    @property
+    def has_member(self) -> bool:
+        return self._state_file.state.phase == "member"
 
     @property
     def was_copied(self) -> bool:
@@ -71,12 +83,14 @@ class Membership:
         """Return the log once the node may vote and answer."""
         log: Log
         if self._config.node_count == 1:
-            log = await self._open_embedded_log()
+            log = self._embedded_log = await self._open_embedded_log()
+            LogServer(self._peers, log)
         else:
             self._supervisor = EtcdSupervisor(self._config, self._peers, self._state_file, self._witness)
             self._resources.push_async_callback(self._supervisor.close)
             await self._supervisor.wait_until_joined()
             connections, election = self._supervisor.connections, self._supervisor.election
+            self._peers.register(GetEtcdClusterId, self._get_cluster_id)
             log = EtcdLog(
                 connections, self._config.node_index, election.replace_silent_leader, election.is_partitioned
             )
@@ -94,9 +108,24 @@ class Membership:
         finally:
             renewals.cancel()
 
+    async def purge_log(self, position: int) -> None:
+        """Return once no file of this member holds an entry up to `position`. Call it after `join`."""
+        if not self._embedded_log:
+            return await purge_etcd_files(self._config, position)
+        while not await self._embedded_log.purge(position):
+            await asyncio.sleep(_PURGE_POLL_INTERVAL_S)
+
+    def stop_answering(self) -> None:
+        self._peers.close()
+
     async def close(self) -> None:
         """Close the log, hand over etcd's leadership and stop etcd."""
+        self.stop_answering()
         await self._resources.aclose()
+
+    async def _get_cluster_id(self, request: GetEtcdClusterId, buffers: object) -> tuple[int, tuple[()]]:
+        assert self._supervisor
+        return self._supervisor.connections[0].cluster_id, ()
 
     async def _renew_marker_repeatedly(self) -> None:
         while True:

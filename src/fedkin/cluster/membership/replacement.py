@@ -23,7 +23,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.process import get_member_name
-from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.cluster.network.peers import GenerationPeers, PeerError
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.protocol.errors import ConfigurationError
 
@@ -158,7 +158,9 @@ def get_plain_url(peer_url: str) -> str:
 class MemberReplacement:
     """Carries out the plans through the other nodes' members. Every step may be interrupted and repeated."""
 
-    def __init__(self, config: NodeConfig, peers: Peers, connections: Sequence[EtcdConnection]) -> None:
+    def __init__(
+        self, config: NodeConfig, peers: GenerationPeers, connections: Sequence[EtcdConnection]
+    ) -> None:
         self._config = config
         self._peers = peers
         self._local = connections[config.node_index]

@@ -14,7 +14,7 @@ import structlog
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.process import get_member_directory
 from fedkin.cluster.etcd.wal import read_log_end
-from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.cluster.network.peers import GenerationPeers, PeerError
 from fedkin.ledger.placement.durability import get_fault_tolerance
 
 _RETRY_INTERVAL_S = 0.05
@@ -43,7 +43,7 @@ def may_start_member(node_index: int, members: Mapping[int, MemberStart], node_c
 
 
 class StartOrder:
-    def __init__(self, config: NodeConfig, peers: Peers) -> None:
+    def __init__(self, config: NodeConfig, peers: GenerationPeers) -> None:
         self._config = config
         self._peers = peers
         self.has_started = False

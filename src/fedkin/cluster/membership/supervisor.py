@@ -33,7 +33,7 @@ from fedkin.cluster.membership.member_check import verify_member
 from fedkin.cluster.membership.replacement import Learner, MemberReplacement, get_address, get_plain_url
 from fedkin.cluster.membership.start_order import StartOrder
 from fedkin.cluster.membership.witness import DiskWitness, log_rejoin
-from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.network.peers import GenerationPeers
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError
 
@@ -47,7 +47,9 @@ _logger = structlog.get_logger()
 
 
 class EtcdSupervisor:
-    def __init__(self, config: NodeConfig, peers: Peers, state_file: StateFile, witness: DiskWitness) -> None:
+    def __init__(
+        self, config: NodeConfig, peers: GenerationPeers, state_file: StateFile, witness: DiskWitness
+    ) -> None:
         self.connections = connect_to_members(config)
         self._is_voter = False
         self._config = config

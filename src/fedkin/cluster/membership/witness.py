@@ -25,7 +25,7 @@ from fedkin.cluster.membership.history import (
     find_other_history,
     is_founder,
 )
-from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.cluster.network.peers import GenerationPeers, PeerError
 from fedkin.ledger.placement.durability import get_fault_tolerance
 from fedkin.protocol.errors import ConfigurationError
 
@@ -66,7 +66,11 @@ def has_enough_witnesses(node_count: int, reply_count: int, witness_count: int, 
 
 class DiskWitness:
     def __init__(
-        self, config: NodeConfig, peers: Peers, state_file: StateFile, etcd_version: EtcdVersion | None
+        self,
+        config: NodeConfig,
+        peers: GenerationPeers,
+        state_file: StateFile,
+        etcd_version: EtcdVersion | None,
     ) -> None:
         self._config = config
         self._peers = peers
@@ -339,7 +343,7 @@ class DiskWitness:
             address = msgspec.structs.replace(request.address, zone=self._config.members[index].zone)
             if self._peer_addresses.get(index, address) != address:
                 _logger.info("peer_moved", peer_index=index, host=address.host)
-                self._config.members[index] = address
+                self._config.members[index] = self._peers.all_peers.members[index] = address
                 self.on_peer_moved(index)
             self._peer_addresses[index] = address
 

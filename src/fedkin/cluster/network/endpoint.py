@@ -3,8 +3,10 @@
 import asyncio
 import hmac
 import socket
+import struct
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from contextlib import closing
 
@@ -22,6 +24,8 @@ HANDSHAKE_TIMEOUT_S = 5.0
 MAX_UNAUTHENTICATED_COUNT = 128
 """Accepted connections that have not proved their membership. The oldest is closed for a new one."""
 _MAX_HANDSHAKE_BYTES = 256
+_FILE_SUMMARY = struct.Struct("<QI")
+"""The generation in a node.toml, and the checksum of its slices."""
 _MAX_LOGGED_FAILURES_PER_MINUTE = 64
 
 _logger = structlog.get_logger()
@@ -31,8 +35,11 @@ class Endpoint:
     def __init__(self, config: NodeConfig) -> None:
         self.servers: dict[str, Callable[[Channel], None]] = {}
         self._config = config
-        self._slice_by_node = config.configuration.slice_by_node
-        self._cross_zone_nodes = config.configuration.get_cross_zone_nodes(config.node_index)
+        self.members = list(config.members)
+        """By node index. It includes the nodes that a resize adds or removes."""
+        self.cross_zone_nodes = config.configuration.get_cross_zone_nodes(config.node_index)
+        slices_checksum = zlib.crc32(bytes(config.configuration.slice_by_node))
+        self._file_summary = _FILE_SUMMARY.pack(config.generation, slices_checksum)
         self._tls = config.tls and ContextLoader(config.tls, TlsContext)
         self._unauthenticated: dict[Channel, None] = {}
         self._log_window_end = 0.0
@@ -60,13 +67,13 @@ class Endpoint:
 
     def open_channel(self, node_index: int, name: str, group: ChannelGroup) -> Channel:
         """Closing `group` ends the wait for the handshake, whose call id is this node's index."""
-        member = self._config.members[node_index]
+        member = self.members[node_index]
         try:
             connection = connect_to_peer(member.host, member.peer_port, HANDSHAKE_TIMEOUT_S)
         except OSError as error:
             raise ConnectionError(f"cannot connect to node {node_index}: {error}") from error
         channel = group.add(self._create_channel(connection, member.host))
-        channel.is_cross_zone = node_index in self._cross_zone_nodes
+        channel.is_cross_zone = node_index in self.cross_zone_nodes
         message = self._compute_proof(node_index) + name.encode()
         send_buffers(channel, encode_frame(FrameKind.REQUEST, self._config.node_index, message))
         if rejection := receive_frame(channel, _MAX_HANDSHAKE_BYTES).message:
@@ -118,14 +125,14 @@ class Endpoint:
                 self._unauthenticated.pop(channel, None)
             proof = self._compute_proof(self._config.node_index)
             name, rejection = message[len(proof) :].decode(errors="replace"), ""
-            if not hmac.compare_digest(message[: len(proof)], proof):
+            if not _is_valid_proof(message[: len(proof)], proof):
                 rejection = "the nodes differ in cluster_id, peer_secret or member list, including its zones"
             elif name not in self.servers:
                 rejection = f"no channel is registered as {name!r:.100}"
             send_buffers(channel, encode_frame(FrameKind.REPLY, 0, rejection.encode()))
             if rejection:
                 raise ProtocolError(rejection)
-            channel.is_cross_zone = peer_index in self._cross_zone_nodes
+            channel.is_cross_zone = peer_index in self.cross_zone_nodes
             self.servers[name](channel)
 
     def _close_unauthenticated(self, channel: Channel) -> None:
@@ -136,6 +143,13 @@ class Endpoint:
         return Channel(connection, self._tls.get_context() if self._tls else None, host)
 
     def _compute_proof(self, target_index: int) -> bytes:
-        """Nodes that disagree on any node's slice would misread each other's fragments."""
-        subject = f"{self._config.cluster_id}/{bytes(self._slice_by_node).hex()}/{target_index}"
-        return hmac.digest(self._config.peer_secret.encode(), subject.encode(), "sha256")
+        subject = f"{self._config.cluster_id}/{target_index}"
+        return self._file_summary + hmac.digest(self._config.peer_secret.encode(), subject.encode(), "sha256")
+
+
+def _is_valid_proof(received: bytes, expected: bytes) -> bool:
+    """Nodes that disagree on the slices of one generation would misread each other's fragments."""
+    if not hmac.compare_digest(received[_FILE_SUMMARY.size :], expected[_FILE_SUMMARY.size :]):
+        return False
+    generations = {_FILE_SUMMARY.unpack_from(proof)[0] for proof in (received, expected)}
+    return len(generations) > 1 or received == expected

@@ -23,10 +23,12 @@ from fedkin.cluster.network.transport import (
     PeerError,
     run_handler,
 )
+from fedkin.protocol.members import Member
+from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.protocol.schema import Buffer, Bytes, view_bytes
 from fedkin.protocol.supervision import start_supervised_task
 
-__all__ = ["Call", "PeerError", "PeerStatus", "Peers"]
+__all__ = ["Call", "GenerationPeers", "PeerError", "PeerStatus", "Peers"]
 
 HEARTBEAT_INTERVAL_S = 0.1
 # Missed heartbeats are counted in local ticks, not in time, so a stall of this node marks no peer dead.
@@ -94,6 +96,16 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     backup_error: str = ""
     round_trips_s: tuple[float, ...] = ()
     """See `RoundTrips.by_node_s`."""
+    generation: int = 0
+    """That of the configuration in its checkpoint."""
+    last_generation: int = 0
+    """`ClusterState.last_generation` in its checkpoint."""
+    oldest_generation: int = 0
+    """That of the oldest log which is still needed, according to its checkpoint."""
+    is_target_voting: bool = False
+    """Whether it has a working member in the log of a resize's target."""
+    unconverted_count: int = 0
+    resize_error: str = ""
 
 
 class Ping(msgspec.Struct, frozen=True):
@@ -129,16 +141,19 @@ class Peers:
     def __init__(self, config: NodeConfig) -> None:
         self.node_index = config.node_index
         self.node_count = config.node_count
+        """That of the current configuration."""
+        self.linked_count = config.node_count
+        """It includes the nodes that a resize adds or removes."""
         self.local_status = PeerStatus()
         self.cross_zone_nodes = config.configuration.get_cross_zone_nodes(config.node_index)
-        self._round_trips = RoundTrips(config.configuration.zone_by_node)
+        self._round_trips = _create_round_trips(config.members)
         self._endpoint = Endpoint(config)
         self._handlers: Handlers = {}
         self._links: dict[int, _Link] = {}
         self._inbound: dict[int, InboundConnection] = {}
         self._subscribers: set[Channel] = set()
         self._reachable: set[int] = set()
-        self._unreachable_tick_counts = [0] * config.node_count
+        self._unreachable_tick_counts = [0] * MAX_NODE_COUNT
         self._tasks: set[asyncio.Task[Any]] = set()
         self.register_channel("requests", self._serve_requests)
         self.register_channel("replies", self._serve_replies)
@@ -149,12 +164,40 @@ class Peers:
     def round_trips_s(self) -> tuple[float, ...]:
         return self._round_trips.by_node_s
 
-    def register(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
+    @property
+    def members(self) -> list[Member]:
+        """The last known address of each node that this process has been linked to."""
+        return self._endpoint.members
+
+    def set_members(self, members: Sequence[Member], node_count: int) -> None:
+        """Keep links to `members`, of which the first `node_count` are the current configuration."""
+        zones = [member.zone for member in members]
+        if zones != [member.zone for member in self.members[: self.linked_count]]:
+            self._round_trips = _create_round_trips(members)
+        previous_members = self.members
+        self._endpoint.members = [*members, *previous_members[len(members) :]]
+        self.node_count, self.linked_count = node_count, len(members)
+        self.cross_zone_nodes = self._endpoint.cross_zone_nodes = frozenset(
+            index for index, zone in enumerate(zones) if zone != self.members[self.node_index].zone
+        )
+        for index, link in self._links.items():
+            if (
+                index >= len(members)
+                or members[index].first_generation != previous_members[index].first_generation
+            ):
+                link.close()
+
+    def register(self, request_type: type[msgspec.Struct], handler: Handler, scope: str = "") -> None:
         """Serve `request_type`, whose class name identifies it on the wire.
 
         The handlers of one node's requests start in the order of the requests.
         """
-        self._handlers[request_type.__name__] = (request_type, handler)
+        self._handlers[scope + request_type.__name__] = (request_type, handler)
+
+    def unregister_scope(self, scope: str) -> None:
+        for name, (request_type, _) in list(self._handlers.items()):
+            if name == scope + request_type.__name__:
+                del self._handlers[name]
 
     def register_channel(self, name: str, serve: Callable[[Channel], None]) -> None:
         """`serve` runs on a thread of its own for each authenticated channel, which is closed afterwards."""
@@ -175,7 +218,7 @@ class Peers:
         accepting = self._add_task(start_supervised_task(self._endpoint.accept_channels(listener)))
         accepting.add_done_callback(lambda _: listener.close())
         self._add_task(start_supervised_task(self._exchange_heartbeats()))
-        for node_index in self.cross_zone_nodes:
+        for node_index in range(MAX_NODE_COUNT):
             self._add_task(start_supervised_task(self._measure_round_trips(node_index)))
 
     async def close(self) -> None:
@@ -191,7 +234,8 @@ class Peers:
     async def wait_until_alive(self, node_index: int) -> bool:
         """Return False if the node is not alive within `_RETURN_TICK_COUNT` ticks of its failure."""
         while not self.is_alive(node_index):
-            if self._unreachable_tick_counts[node_index] >= _RETURN_TICK_COUNT:
+            is_removed = node_index >= self.linked_count
+            if is_removed or self._unreachable_tick_counts[node_index] >= _RETURN_TICK_COUNT:
                 return False
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         return True
@@ -214,14 +258,15 @@ class Peers:
         request: msgspec.Struct,
         reply_type: type[ReplyT],
         buffers: Sequence[Buffer] = (),
+        scope: str = "",
     ) -> Call[ReplyT]:
         """Send `request` now. The future fails with `PeerError`, and need not be awaited."""
         link = self._links.get(node_index)
         call: Call[ReplyT]
         if node_index == self.node_index:
-            call = self._add_task(asyncio.create_task(self._call_locally(request, buffers)))
+            call = self._add_task(asyncio.create_task(self._call_locally(request, buffers, scope)))
         elif link and link.is_open and link.heartbeats:
-            call = link.start_call(request, reply_type, buffers)
+            call = link.start_call(request, reply_type, buffers, scope)
         else:
             call = asyncio.get_running_loop().create_future()
             call.set_exception(PeerError(f"node {node_index} is not connected"))
@@ -236,17 +281,18 @@ class Peers:
         buffers: Sequence[Buffer] = (),
         *,
         timeout_s: float,
+        scope: str = "",
     ) -> tuple[ReplyT, list[Bytes]]:
         try:
             async with asyncio.timeout(timeout_s):
-                return await self.start_call(node_index, request, reply_type, buffers)
+                return await self.start_call(node_index, request, reply_type, buffers, scope)
         except TimeoutError:
             raise PeerError(f"node {node_index} did not answer within {timeout_s} s") from None
 
     async def _call_locally(
-        self, request: msgspec.Struct, buffers: Sequence[Buffer]
+        self, request: msgspec.Struct, buffers: Sequence[Buffer], scope: str
     ) -> tuple[Any, list[Bytes]]:
-        _, handler = self._handlers[type(request).__name__]
+        _, handler = self._handlers[scope + type(request).__name__]
         reply, attachments = await run_handler(handler, request, list(map(view_bytes, buffers)))
         return reply, list(map(view_bytes, attachments))
 
@@ -257,7 +303,7 @@ class Peers:
                 self._send_heartbeats()
             except Exception as error:
                 self._endpoint.log_failure(self.node_index, error)
-            for node_index in range(self.node_count):
+            for node_index in range(self.linked_count):
                 if node_index != self.node_index:
                     self._maintain_link(node_index)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
@@ -265,6 +311,8 @@ class Peers:
     async def _measure_round_trips(self, node_index: int) -> None:
         """The timeout bounds the samples, and so every timeout that derives from them."""
         while True:
+            while node_index not in self.cross_zone_nodes:
+                await asyncio.sleep(_PING_INTERVAL_S)
             started_at = time.monotonic()
             try:
                 await self.call(node_index, Ping(), bool, timeout_s=DEAD_TICK_COUNT * HEARTBEAT_INTERVAL_S)
@@ -336,6 +384,33 @@ class Peers:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+class GenerationPeers:
+    """The calls among the members of one generation's log. During a resize a node can be in two."""
+
+    def __init__(self, peers: Peers, generation: int) -> None:
+        self.all_peers = peers
+        self.node_index = peers.node_index
+        self.is_alive, self.get_status = peers.is_alive, peers.get_status
+        self._scope = f"{generation}/"
+
+    def register(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
+        self.all_peers.register(request_type, handler, self._scope)
+
+    async def call(
+        self, node_index: int, request: msgspec.Struct, reply_type: type[ReplyT], *, timeout_s: float
+    ) -> tuple[ReplyT, list[Bytes]]:
+        return await self.all_peers.call(
+            node_index, request, reply_type, timeout_s=timeout_s, scope=self._scope
+        )
+
+    def close(self) -> None:
+        self.all_peers.unregister_scope(self._scope)
+
+
+def _create_round_trips(members: Sequence[Member]) -> RoundTrips:
+    return RoundTrips([member.zone for member in members] + [None] * (MAX_NODE_COUNT - len(members)))
 
 
 async def _answer_ping(request: Ping, buffers: list[Bytes]) -> tuple[bool, Sequence[Buffer]]:

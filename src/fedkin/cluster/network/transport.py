@@ -98,11 +98,11 @@ class OutboundConnection(_Connection):
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
 
     def start_call(
-        self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Buffer]
+        self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Buffer], scope: str = ""
     ) -> asyncio.Future[Any]:
         """Call it on the event loop, after checking `is_open`."""
         future, call_id = self._loop.create_future(), next(self._call_ids)
-        message = msgspec.msgpack.encode((type(request).__name__, request))
+        message = msgspec.msgpack.encode((scope + type(request).__name__, request))
         self._send_frame(FrameKind.REQUEST, call_id, message, attachments)
         self._calls[call_id] = (future, reply_type)
         return future

@@ -39,16 +39,19 @@ class EtcdError(Exception):
 class EtcdWatch:
     """The stream of changes of one key."""
 
-    def __init__(self, stream: Stream) -> None:
+    def __init__(self, stream: Stream, cluster_id: int = 0) -> None:
+        self._cluster_id = cluster_id
         self.is_cancelled = False
         self._stream = stream
 
     async def read_response(self) -> Any:
         """Return the next response, or None once the stream has failed or was cancelled."""
         try:
-            return METHOD_TYPES["Watch/Watch"][1].FromString(await self._stream.receive_message())
+            response = METHOD_TYPES["Watch/Watch"][1].FromString(await self._stream.receive_message())
         except (GrpcError, DecodeError):
             return None
+        # The log after the next resize but one has the same ports.
+        return response if self._cluster_id in (0, response.header.cluster_id) else None
 
     def cancel(self) -> None:
         self.is_cancelled = True
@@ -117,7 +120,8 @@ class EtcdConnection:
         if not (self._protocol and self._protocol.is_usable):
             return None
         request = {"key": key, "start_revision": start_revision, "fragment": True}
-        return EtcdWatch(_send_request(self._protocol, "Watch/Watch", False, {"create_request": request}))
+        stream = _send_request(self._protocol, "Watch/Watch", False, {"create_request": request})
+        return EtcdWatch(stream, self.cluster_id)
 
     def set_address(self, host: str, port: int) -> None:
         self.target, self._host, self._port = f"{host}:{port}", host, port

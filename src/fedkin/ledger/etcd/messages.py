@@ -25,6 +25,7 @@ _MESSAGES: dict[str, dict[str, tuple[int, str]]] = {
     "KeyValue": {"mod_revision": (3, "int64"), "value": (5, "bytes")},
     "Event": {"kv": (2, "KeyValue")},
     "WatchResponse": {
+        "header": (1, "ResponseHeader"),
         "canceled": (4, "bool"),
         "compact_revision": (5, "int64"),
         "events": (11, "repeated Event"),

@@ -6,7 +6,7 @@ import secrets
 from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import islice
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from prometheus_client import Histogram
 
@@ -16,6 +16,7 @@ from fedkin.ledger.log.interface import (
     Log,
     LogTimeoutError,
     LogUnavailableError,
+    NodeRemovedError,
 )
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import FORMAT_VERSION, Record, encode_entry, encode_record
@@ -56,6 +57,7 @@ class Appender:
         self._log = log
         self._get_format_version = get_format_version
         self._max_queue_delay_s = max_queue_delay_s
+        self._log_sealed: asyncio.Future[None] | None = None
         self._min_timeout_s = min_timeout_s
         self._queue: deque[_Commit] = deque()
         self._has_commits = asyncio.Event()
@@ -90,6 +92,13 @@ class Appender:
         if self._unconfirmed_since is None:
             return 0.0
         return asyncio.get_running_loop().time() - self._unconfirmed_since
+
+    def handle_seal(self, max_queue_delay_s: float | None) -> None:
+        """Repeat each unresolved entry in the next log, since one that follows the seal is never applied."""
+        self._max_queue_delay_s = max_queue_delay_s
+        if self._log_sealed:
+            self._log_sealed.set_result(None)
+            self._log_sealed = None
 
     def resolve_batch(self, batch_id: bytes, outcomes: list[Outcome]) -> None:
         if batch_id in self._dropped_batch_ids:
@@ -138,7 +147,9 @@ class Appender:
         records = [record for commit in batch for record in commit.records]
         _BATCH_SIZE.observe(len(records))
         entry = encode_entry(batch_id, records, self._get_format_version())
-        was_sent = is_committed = False
+        was_sent = False
+        # Set once a log has committed the entry.
+        committing_log_sealed: asyncio.Future[None] | None = None
         while oldest := next((commit for commit in batch if not commit.outcomes.done()), None):
             # The timeout is there to detect a lost quorum, so it starts again when another entry is applied.
             extended_deadline = min(self._confirmed_at, oldest.deadline) + self.timeout_s
@@ -152,13 +163,18 @@ class Appender:
                 self._queue.extendleft(reversed(batch))
                 self._has_commits.set()
                 return
-            elif is_committed:
-                await asyncio.wait([oldest.outcomes], timeout=remaining_s)
+            elif committing_log_sealed and not committing_log_sealed.done():
+                futures: list[asyncio.Future[Any]] = [oldest.outcomes, committing_log_sealed]
+                await asyncio.wait(futures, timeout=remaining_s, return_when=asyncio.FIRST_COMPLETED)
             else:
                 retry_at = loop.time() + RETRY_DELAY_S
+                log_sealed = self._log_sealed = self._log_sealed or loop.create_future()
                 try:
                     await self._log.append(entry, remaining_s)
-                    was_sent = is_committed = True
+                    was_sent, committing_log_sealed = True, log_sealed
+                except NodeRemovedError as error:
+                    error_type = OutcomeUnknownError if was_sent else UnavailableError
+                    oldest.outcomes.set_exception(error_type(str(error)))
                 except (LogUnavailableError, LogTimeoutError) as error:
                     was_sent |= isinstance(error, LogTimeoutError)
                     await asyncio.sleep(retry_at - loop.time())

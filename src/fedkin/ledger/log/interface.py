@@ -12,6 +12,10 @@ class LogUnavailableError(Exception):
     """The request was certainly not applied and never will be."""
 
 
+class NodeRemovedError(LogUnavailableError):
+    """A resize has removed this node, so no later request can succeed either."""
+
+
 class LogTimeoutError(Exception):
     """The entry was sent and may be committed now or later."""
 

@@ -2,13 +2,13 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from typing import Literal
 
 import msgspec
 
 from fedkin.ledger.placement.durability import get_fault_tolerance, get_quorum_size
 from fedkin.ledger.placement.grid import Grid, assign_slices_by_index, get_grid
 from fedkin.protocol.members import Member
+from fedkin.protocol.resize import ResizeStep
 
 
 class Configuration(msgspec.Struct, frozen=True):
@@ -17,7 +17,7 @@ class Configuration(msgspec.Struct, frozen=True):
     slice_by_node: tuple[int, ...]
     """Stored fragments depend on this alone, so zones may change wherever it stays the same."""
     members: tuple[Member, ...] = ()
-    """A node.toml of the same generation overrides them on its node, so no rule may depend on them."""
+    """A node.toml of the same generation overrides their addresses, so no rule may depend on those."""
     generation: int = 0
     """Each generation has its own log. A cancelled resize leaves a gap in the numbers."""
     layout_tag: int = 0
@@ -37,6 +37,12 @@ class Configuration(msgspec.Struct, frozen=True):
     @property
     def grid(self) -> Grid:
         return get_grid(len(self.slice_by_node), self.slice_by_node)
+
+    def has_machine(self, node: int, first_generation: int) -> bool:
+        """Whether `node` is a member, and runs on the machine with that `Member.first_generation`."""
+        return node < self.node_count and first_generation == (
+            self.members[node].first_generation if self.members else 0
+        )
 
     def list_zones(self) -> list[str]:
         return sorted(set(filter(None, self.zone_by_node)))
@@ -61,7 +67,7 @@ class Resize(msgspec.Struct):
 
     source: Configuration
     target: Configuration
-    step: Literal["joining", "converting", "sealed"] = "joining"
+    step: ResizeStep = "joining"
     """`joining`: new nodes copy the ledger. `converting`: uploads must be durable in both configurations.
     `sealed`: `target` is the current configuration, and the log of `source` still exists."""
     step_position: int = 0
@@ -70,6 +76,23 @@ class Resize(msgspec.Struct):
     """By node, the id of the only log directory with which it may bootstrap the target's log."""
     converted_incarnations: dict[int, int] = {}
     """By node, the incarnation that has the history and its target fragments up to `step_position`."""
+    standby_nodes: list[int] = []
+    """Those of `replaced_nodes` whose new machine has copied the ledger and the fragments in this step."""
+
+    @property
+    def new_nodes(self) -> list[int]:
+        """The nodes of `target` that run on a machine which `source` lacks."""
+        members = enumerate(self.target.members)
+        return [node for node, each in members if not self.source.has_machine(node, each.first_generation)]
+
+    @property
+    def replaced_nodes(self) -> list[int]:
+        return [node for node in self.new_nodes if node < self.source.node_count]
+
+    def get_acting_configuration(self, node: int) -> Configuration:
+        """Return the one whose machine acts as `node`. A replacement takes over after `joining`."""
+        has_old_machine = self.step == "joining" or node >= self.target.node_count
+        return self.source if has_old_machine and node < self.source.node_count else self.target
 
 
 def create_configuration(members: Sequence[Member]) -> Configuration:
@@ -90,7 +113,7 @@ def create_configuration(members: Sequence[Member]) -> Configuration:
 def describe_slice_change(stored: Sequence[int], configured: Sequence[int]) -> str:
     return (
         f"the nodes hold the slices {list(stored)}, but the zones in members would give them "
-        f"{list(configured)}. Keep the previous zones, or move the federations to a new cluster"
+        f"{list(configured)}. Keep the previous zones, and change them with 'fedkin cluster resize'"
     )
 
 

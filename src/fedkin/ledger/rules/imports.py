@@ -10,7 +10,7 @@ from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import ImportedUpload, ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
 from fedkin.ledger.rules.ages import round_age
 from fedkin.ledger.rules.erasure import record_erasure
-from fedkin.ledger.rules.uploads import check_fragments, get_holder_mask
+from fedkin.ledger.rules.uploads import check_fragments, check_upload_placements
 from fedkin.ledger.rules.validation import check_client, check_client_indexes, check_model
 from fedkin.ledger.state import (
     ClientRow,
@@ -76,7 +76,7 @@ def add_model_age(progress: ImportProgress, position: int, age_s: int) -> None:
 def check_stored_uploads(state: LedgerState, uploads: list[ImportedUpload]) -> Verdict | None:
     """Return the verdict that rejects the fragments of one of `uploads`, if there is one."""
     records = (upload.record for upload in uploads if upload.record.attempt_id)
-    verdicts = (check_fragments(state, record, get_holder_mask(state, record)) for record in records)
+    verdicts = (check_fragments(state, record) for record in records)
     return next(filter(None, verdicts), None)
 
 
@@ -93,6 +93,7 @@ def add_imported_upload(
     expiry_age_s: int,
 ) -> None:
     record = upload.record
+    options = check_upload_placements(state, record)
     changes.uploads[upload_id] = Upload(
         upload_id,
         record.federation,
@@ -105,8 +106,8 @@ def add_imported_upload(
         upload.ordinal,
         record.received_at_s,
         record.target_mask,
-        record.parity_count,
-        0 if record.data_fragment_count else get_holder_mask(state, record),
+        options.parity_count,
+        options.holder_mask,
         upload.gap_start,
     )
     if age_s := round_age(expiry_age_s):

@@ -6,6 +6,7 @@ from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record
 from fedkin.ledger.rules import chains, legacy_change_logs
+from fedkin.ledger.rules.resize import cancel_resize
 from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
@@ -165,9 +166,10 @@ def apply_copied_disk(
     if record.history_id and record.history_id == cluster.restored_history_id:
         return Verdict.DUPLICATE
     cluster.copied_node_indexes = sorted({*cluster.copied_node_indexes, record.node_index})
-    if not record.history_id and len(cluster.copied_node_indexes) < get_quorum_size(len(cluster.nodes)):
+    if not record.history_id and len(cluster.copied_node_indexes) < get_quorum_size(cluster.node_count):
         return Verdict.APPLIED
     cluster.copied_node_indexes, cluster.restored_history_id = [], record.history_id
+    cancel_resize(cluster)
     if format_version >= 6:
         for federation in state.federations.values():
             legacy_change_logs.mark_logs_as_inherited(changes, federation)

@@ -6,7 +6,7 @@ from fedkin.ledger.records import (
     IncarnationRecord,
     ProgressRecord,
 )
-from fedkin.ledger.rules import lifecycle, renewals, retention
+from fedkin.ledger.rules import lifecycle, renewals, resize, retention
 from fedkin.ledger.state import (
     LedgerState,
     NodeState,
@@ -19,6 +19,8 @@ def apply_incarnation(state: LedgerState, record: IncarnationRecord) -> Verdict:
     if not 0 <= record.node_index < len(nodes):
         return Verdict.UNKNOWN_TARGET
     if nodes[record.node_index].incarnation != record.expected_incarnation:
+        return Verdict.PREDECESSOR_CHANGED
+    if not resize.is_acting(state.cluster, record.node_index, record.first_generation):
         return Verdict.PREDECESSOR_CHANGED
     nodes[record.node_index] = NodeState(record.incarnation)
     return Verdict.APPLIED
@@ -36,7 +38,9 @@ def apply_progress(
     node.synced_position = max(node.synced_position, record.synced_position)
     node.clock_s, node.max_stale_read_s = record.clock_s, record.max_stale_read_s
     node.release, node.max_level = record.release, record.max_level
-    now_s = cluster.clock_s = max(cluster.clock_s, get_quorum_value(node.clock_s for node in cluster.nodes))
+    quorum_clock_s = get_quorum_value(node.clock_s for node in cluster.nodes[: cluster.node_count])
+    now_s = cluster.clock_s = max(cluster.clock_s, quorum_clock_s)
+    resize.drop_removed_nodes(cluster)
     mark = TimeMark(record.clock_s, record.applied_position, record.last_upload_id)
     marks = cluster.time_marks = retention.add_time_mark(cluster.time_marks, mark, now_s)
 

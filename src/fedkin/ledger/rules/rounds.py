@@ -62,7 +62,7 @@ class _PreparedRow(NamedTuple):
 
 
 def apply_round(state: LedgerState, changes: Changes, record: RoundRecord) -> Outcome:
-    applied = apply_columns(state, changes, record, _check_placements(state, record))
+    applied = apply_columns(state, changes, record, check_placements(state, record.placements))
     if len(applied.upload_rows) < len(applied.results) * UPLOAD_SIZE:
         for result, row in zip(applied.results, np.frombuffer(record.rows, ROUND_ROW_DTYPE), strict=True):
             if result & VERDICT_MASK not in (0, INVALID):
@@ -162,17 +162,11 @@ def compute_holder_mask(state: LedgerState, holder_incarnations: dict[int, int])
     return mask
 
 
-def compile_round_kernels() -> None:
-    apply_round(create_state(1), Changes(), RoundRecord([], 0.0, b"", b"", b"", b""))
-    table = ClientTable("", 1)
-    find_neighbors(table.header_address, np.zeros(0, np.int64))
-
-
-def _check_placements(state: LedgerState, record: RoundRecord) -> RoundOptions:
+def check_placements(state: LedgerState, placements: list[tuple[int, dict[int, int], int]]) -> RoundOptions:
     """The uploads must be durable in every configuration. Their rows describe the current one."""
     durable_placements = []
     for configuration in state.cluster.list_configurations():
-        for layout_tag, holder_incarnations, parity_count in record.placements:
+        for layout_tag, holder_incarnations, parity_count in placements:
             holder_mask = compute_holder_mask(state, holder_incarnations)
             if layout_tag == configuration.layout_tag and configuration.grid.is_durable(
                 holder_mask, parity_count
@@ -182,6 +176,12 @@ def _check_placements(state: LedgerState, record: RoundRecord) -> RoundOptions:
         else:
             return RoundOptions(False, 0, 0)
     return RoundOptions(True, *durable_placements[0])
+
+
+def compile_round_kernels() -> None:
+    apply_round(create_state(1), Changes(), RoundRecord([], 0.0, b"", b"", b"", b""))
+    table = ClientTable("", 1)
+    find_neighbors(table.header_address, np.zeros(0, np.int64))
 
 
 def _prepare_row(

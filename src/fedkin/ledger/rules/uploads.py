@@ -6,6 +6,7 @@ from fedkin.attention.profiles import PROFILE_SIZE, upgrade_profile
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.packing import pack_digest
 from fedkin.ledger.placement.chain import get_placement
+from fedkin.ledger.placement.keys import FOUNDING_LAYOUT_TAG
 from fedkin.ledger.records import FORMAT_VERSION, Blend, BlendBasis, ModelRecord, RoundRecord, UploadRecord
 from fedkin.ledger.row_types import MAX_NEIGHBOR_COUNT, NO_MODEL, ROUND_NEIGHBOR_DTYPE, create_struct
 from fedkin.ledger.rules import lifecycle
@@ -13,6 +14,7 @@ from fedkin.ledger.rules.rounds import (
     ROUND_ROW_STRUCT,
     RoundOptions,
     apply_columns,
+    check_placements,
     compute_holder_mask,
     list_outcomes,
 )
@@ -25,12 +27,7 @@ def apply_upload(state: LedgerState, changes: Changes, record: UploadRecord, for
     federation = state.federations.get(record.federation)
     if not federation or not (client := federation.clients.get(record.client_id)):
         return Outcome(Verdict.UNKNOWN_TARGET)
-    holder_mask, options = get_holder_mask(state, record), RoundOptions(False, 0, 0)
-    if not check_fragments(state, record, holder_mask):
-        holder_mask = 0 if record.data_fragment_count else holder_mask
-        options = RoundOptions(
-            True, holder_mask, record.parity_count, record.target_mask, record.data_fragment_count
-        )
+    options = check_upload_placements(state, record)
     return _apply_row(state, changes, client, record, options, format_version)
 
 
@@ -47,21 +44,23 @@ def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Ou
     return _apply_row(state, changes, client, record, options, FORMAT_VERSION)
 
 
-def check_fragments(state: LedgerState, record: UploadRecord, holder_mask: int) -> Verdict | None:
+def check_fragments(state: LedgerState, record: UploadRecord) -> Verdict | None:
     """Return the verdict that rejects the upload's fragments, if there is one."""
     if state.is_attempt_expired(record.attempt_id):
         return Verdict.ATTEMPT_EXPIRED
-    node_count = len(state.cluster.nodes)
-    if record.data_fragment_count:
-        placement = get_placement(node_count, record.data_fragment_count, record.target_mask)
-        is_durable = placement.is_durable([node for node in range(node_count) if holder_mask >> node & 1])
-    else:
-        is_durable = state.cluster.grid.is_durable(holder_mask, record.parity_count)
-    return None if is_durable else Verdict.NOT_DURABLE
+    return None if check_upload_placements(state, record).is_durable else Verdict.NOT_DURABLE
 
 
-def get_holder_mask(state: LedgerState, record: UploadRecord) -> int:
-    return compute_holder_mask(state, record.holder_incarnations)
+def check_upload_placements(state: LedgerState, record: UploadRecord) -> RoundOptions:
+    """A record without `placements` is in the layout with which the cluster was founded."""
+    if not record.data_fragment_count:
+        placement = FOUNDING_LAYOUT_TAG, record.holder_incarnations, record.parity_count
+        return check_placements(state, record.placements or [placement])
+    node_count, holder_mask = state.cluster.node_count, compute_holder_mask(state, record.holder_incarnations)
+    chain = get_placement(node_count, record.data_fragment_count, record.target_mask)
+    is_durable = chain.is_durable([node for node in range(node_count) if holder_mask >> node & 1])
+    is_durable &= not state.cluster.last_generation
+    return RoundOptions(is_durable, 0, record.parity_count, record.target_mask, record.data_fragment_count)
 
 
 def add_upload(

@@ -92,14 +92,17 @@ class Writer:
             await self._objects.store.overwrite_object(key, encode_object(progress))
 
     def _get_addresses(self) -> tuple[str, ...]:
-        return tuple(member.get_address(member.http_port) for member in self._context.config.members)
+        peers = self._context.peers
+        return tuple(member.get_address(member.http_port) for member in peers.members[: peers.node_count])
 
     async def _read_progress_before_move(self, writer_id: str) -> WriterProgress | None:
         """Return the last progress if a majority of the nodes had other addresses then."""
         if not (writer_id and (progress := await read_progress(self._objects, writer_id))):
             return None
-        moved_count = len(set(progress.node_addresses).difference(self._get_addresses()))
-        return progress if moved_count >= get_quorum_size(self._context.config.node_count) else None
+        addresses = self._get_addresses()
+        # A resize removes the last nodes, which is no move.
+        moved_count = len(set(progress.node_addresses[: len(addresses)]).difference(addresses))
+        return progress if moved_count >= get_quorum_size(len(addresses)) else None
 
     async def _check_addresses(self, writer_id: str, start_count: int) -> None:
         """If the next start exists, the attempt to write it changes nothing, and reveals the rollback."""

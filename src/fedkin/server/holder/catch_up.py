@@ -50,6 +50,10 @@ class CatchUp:
     def get_backlog_size(self) -> int:
         return copier.get_backlog_size() if (copier := self._first_copier) else 1
 
+    def list_lost_ids(self) -> frozenset[int]:
+        """Return those of every configuration."""
+        return frozenset().union(*(each.lost_ids for each in self._copiers.values()))
+
     def find_copier(self, configuration: Configuration) -> FragmentCopier | None:
         return self._copiers.get(_get_identity(configuration))
 

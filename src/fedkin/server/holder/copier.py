@@ -118,7 +118,8 @@ class FragmentCopier:
         """`upload_rows` are the bytes of `UploadRows`."""
         context, first_attempt_id = self._context, self._configuration.base_position.to_bytes(8, "big")
         node_bit = 1 << context.config.node_index
-        is_holder = all(
+        # Until this disk is registered, the node's bit stands for another one.
+        is_holder = context.incarnation and all(
             holder_mask & node_bit and attempt_id >= first_attempt_id and not data_fragment_count
             for attempt_id, holder_mask, data_fragment_count in _HOLDER_STRUCT.iter_unpack(upload_rows)
         )

@@ -41,6 +41,7 @@ from fedkin.server.http.quota_file import QuotaFile
 from fedkin.server.http.rate_limits import UploadQuota
 from fedkin.server.http.renewal_routes import RenewalRoutes
 from fedkin.server.http.replacement_routes import ReplacementRoutes
+from fedkin.server.http.resize_routes import ResizeRoutes
 from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import MethodNotAllowedError, Router
 from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
@@ -96,6 +97,7 @@ class Application:
                 TokenRoutes(node),
                 RenewalRoutes(node, self.admission),
                 self._guard,
+                ResizeRoutes(node.context),
                 monitoring_routes,
                 self._dashboard,
             ]
@@ -207,7 +209,7 @@ class Application:
         target = choose_redirect_target(delays_s, config.node_index, self._generator)
         if target is not None and not config.public_endpoint:
             query = f"?{request.query_string}" if request.query_string else ""
-            raise RedirectedError(f"{config.get_endpoint(target)}{request.path}{query}")
+            raise RedirectedError(f"{self._node.context.get_endpoint(target)}{request.path}{query}")
 
     async def _measure_load(self) -> None:
         """A node that is short of CPU time also delays requests before their admission."""

@@ -47,11 +47,11 @@ class ClientRoutes:
         self._bases = differences.BaseLoader(node)
         self._partial_bodies = PartialBodies(int(MEMORY_FRACTION * node.config.max_admitted_bytes))
         self._purge_count = 0
-        self._endpoints_header: tuple[str, str] | None = None
+        self._endpoint_headers: list[tuple[str, str]] = []
 
     def handle_tick(self) -> None:
         """Call it for each heartbeat."""
-        self._endpoints_header, cluster = None, self._node.context.state.cluster
+        self._endpoint_headers, cluster = [], self._node.context.state.cluster
         if (purge_count := len(cluster.deleted_federations) + cluster.erasure_count) != self._purge_count:
             self._purge_count = purge_count
             self._partial_bodies.remove_unauthorized_bodies()
@@ -280,7 +280,7 @@ class ClientRoutes:
 
     def _create_receipt_response(self, receipt: Receipt) -> Response:
         response = create_json_response(receipt)
-        response.headers += [("fedkin-round-id", str(receipt.round_id)), self._create_endpoints_header()]
+        response.headers += [("fedkin-round-id", str(receipt.round_id)), *self._create_endpoint_headers()]
         return response
 
     async def _create_model_response(self, caller: Caller, reply: ModelReply, base: Base | None) -> Response:
@@ -303,13 +303,16 @@ class ClientRoutes:
             ("etag", format_etag(version, digest)),
             ("fedkin-version", str(version)),
             ("fedkin-stale", "true" if is_stale else "false"),
-            self._create_endpoints_header(),
+            *self._create_endpoint_headers(),
         ]
 
-    def _create_endpoints_header(self) -> tuple[str, str]:
-        if not self._endpoints_header:
-            self._endpoints_header = "fedkin-endpoints", ",".join(self._node.get_healthy_endpoints())
-        return self._endpoints_header
+    def _create_endpoint_headers(self) -> list[tuple[str, str]]:
+        if not self._endpoint_headers:
+            self._endpoint_headers = [("fedkin-endpoints", ",".join(self._node.get_healthy_endpoints()))]
+            configuration = self._node.context.state.cluster.configuration
+            if configuration.generation and not self._node.config.public_endpoint:
+                self._endpoint_headers.append(("fedkin-node-count", str(configuration.node_count)))
+        return self._endpoint_headers
 
 
 def _matches_etag(condition: str, etag: str) -> bool:

@@ -60,6 +60,7 @@ _MODEL_HEADERS = {
     "Fedkin-Stale": "`true` if the node had no quorum and a newer version may exist.",
     "Fedkin-Round-Id": "Round id of the upload, if the request was one.",
     "Fedkin-Endpoints": "Comma-separated endpoints of the healthy nodes.",
+    "Fedkin-Node-Count": "Number of nodes, if the cluster has been resized.",
 }
 
 

@@ -29,10 +29,10 @@ async def report_progress(context: NodeContext) -> None:
     The clock follows the monotonic clock, and is moved forward to ledger time whenever it is behind. It
     stops while reports do not commit, so neither an outage nor the wall clock can expire an upload.
     """
-    interval_s = max(_MIN_PROGRESS_INTERVAL_S, context.config.node_count / _PROGRESS_RECORDS_PER_S)
     committed_clock_s, committed_at_s = 0.0, time.monotonic()
     while True:
         cluster, now_s = context.state.cluster, time.monotonic()
+        interval_s = max(_MIN_PROGRESS_INTERVAL_S, cluster.node_count / _PROGRESS_RECORDS_PER_S)
         elapsed_s = min(now_s - committed_at_s, interval_s + _MAX_COUNTED_COMMIT_S)
         record = ProgressRecord(
             context.config.node_index,

@@ -52,7 +52,7 @@ def _should_release(context: NodeContext) -> bool:
     """Whether a lack of space refuses uploads, and this node is the first one that serves."""
     statuses = context.peers.get_serving_nodes()
     free_count = sum(not status.is_short_of_space for status in statuses.values())
-    is_full = free_count < get_quorum_size(context.config.node_count) <= len(statuses)
+    is_full = free_count < get_quorum_size(context.peers.node_count) <= len(statuses)
     indexes = (index for index, status in statuses.items() if status.has_quorum)
     return is_full and min(indexes, default=None) == context.config.node_index
 

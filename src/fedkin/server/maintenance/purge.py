@@ -9,9 +9,8 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.cluster.etcd.purge import purge_etcd_files
+from fedkin.cluster.membership.log_chain import LogChain
 from fedkin.ledger.database.damage import QUARANTINE_DIRECTORY_NAME
-from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.protocol.files import sync_directory, write_atomically
 from fedkin.protocol.messages import PurgeState
@@ -122,8 +121,5 @@ def _remove_quarantine(directory: Path) -> None:
 
 
 async def _purge_log(context: NodeContext, position: int) -> None:
-    if isinstance(log := context.ledger.log, EmbeddedLog):
-        while not await log.purge(position):
-            await asyncio.sleep(_POLL_INTERVAL_S)
-    else:
-        await purge_etcd_files(context.config, position)
+    assert isinstance(context.ledger.log, LogChain)
+    await context.ledger.log.purge(position)

@@ -13,6 +13,7 @@ from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.ledger.placement.durability import get_quorum_value
 from fedkin.protocol.files import write_atomically
+from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.protocol.transfer import MAX_COUNTER
 from fedkin.server.state.context import NodeContext
 
@@ -57,16 +58,19 @@ class LogTrimmer:
         while True:
             await asyncio.sleep(TRIM_INTERVAL_S)
             statuses = self._list_statuses()
-            restoring_count = restoring_count + 1 if any(status.is_restoring for status in statuses) else 0
+            linked_statuses = filter(None, map(context.peers.get_status, range(MAX_NODE_COUNT)))
+            restoring_count = restoring_count + 1 if any(each.is_restoring for each in linked_statuses) else 0
             if 0 < restoring_count <= _RESTORING_TRIM_COUNT:
                 continue
             # A log that has run out of space accepts no progress record, so heartbeats count too.
             synced_positions = [
                 status.synced_position if status.has_joined else node.synced_position
-                for status, node in zip(statuses, context.state.cluster.nodes, strict=True)
+                for status, node in zip(statuses, context.state.cluster.nodes, strict=False)
             ]
             quorum_positions.append(get_quorum_value(synced_positions))
-            position = max(min(synced_positions), min(quorum_positions))
+            # The new machines of a resize follow the log too.
+            lagging_position = 0 if context.state.cluster.resize else min(synced_positions)
+            position = max(lagging_position, min(quorum_positions))
             if position > self.permitted_position:
                 with suppress(OSError):
                     if context.peers.node_count > 1:  # One node needs no bound, and must trim on a full disk.

@@ -88,7 +88,7 @@ class _ProcessCollector(Collector):
 
     def update(self, node: Node) -> None:
         main = psutil.Process()
-        if node.config.node_count > 1 and not any(child.is_running() for child in self._children):
+        if node.context.peers.node_count > 1 and not any(child.is_running() for child in self._children):
             self._children = main.children()  # Slow: it reads every process of the machine.
         times = main.cpu_times()
         cpu_seconds, etcd_cpu_seconds = sum(times[:2]), sum(times[2:4])

@@ -51,6 +51,11 @@ class NodeContext:
         return self.has_joined and self.is_start_verified and self.ledger.is_state_confirmed
 
     @property
+    def is_member(self) -> bool:
+        """False on a node that a resize is adding or has removed. It stores, but answers no client."""
+        return self.config.node_index < self.state.cluster.node_count
+
+    @property
     def has_joined(self) -> bool:
         """Whether this node follows the quorum's log, so that its checkpoints count toward a trim."""
         return self.incarnation != 0 and not (self.ledger.is_restoring or self.ledger.is_disputed)
@@ -82,12 +87,16 @@ class NodeContext:
     def is_start_waiting(self) -> bool:
         return not self.is_start_verified and self.has_joined
 
+    def get_endpoint(self, node_index: int) -> str:
+        member = self.peers.members[node_index]
+        return f"{self.config.url_scheme}://{member.get_address(member.http_port)}"
+
     def check_serving(self) -> None:
         if self.is_start_waiting:
             raise UploadRefusedError(
                 f"node {self.config.node_index} has not checked the archive yet, after a start of all nodes"
             )
-        if not self.is_serving:
+        if not (self.is_serving and self.is_member):
             raise UploadRefusedError(
                 f"node {self.config.node_index} has not joined the cluster and caught up yet"
             )

@@ -59,7 +59,7 @@ class LinkCheck:
         self.linked_nodes: tuple[int, ...] = ()
         """The other nodes that serve, vote, and are connected with this one in both directions."""
         self._node_index = node_index
-        self._quorum_size = get_quorum_size(node_count)
+        self.node_count = node_count
         self._broken_tick_count = LINK_GRACE_TICK_COUNT
 
     @property
@@ -80,7 +80,7 @@ class LinkCheck:
         voters = {index for index, status in statuses.items() if status.has_quorum and status.is_voting}
         self.linked_nodes = tuple(sorted(linked & voters - {own_index}))
         expected = {own_index}.union(*(status.linked_nodes for status in statuses.values()))
-        if len(linked) < self._quorum_size or not expected <= linked:
+        if len(linked) < get_quorum_size(self.node_count) or not expected <= linked:
             self._broken_tick_count += 1
         else:
             self._broken_tick_count = 0

@@ -19,6 +19,7 @@ from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import ProgressRecord, Record
 from fedkin.protocol.admin import StaleReads
+from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import MAX_LEASE_PAUSE_S, NodeContext
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
@@ -43,7 +44,7 @@ class StaleReadTracker:
         self._context = context
         self._report_times_s: list[float] = []
         """By node, a monotonic time that is not before the start of its last applied report."""
-        self._reported_positions = [0] * context.config.node_count
+        self._reported_positions = [0] * MAX_NODE_COUNT
         self._change_position = 0
         """Of the last record that has ended an access. A node that has reported it needs no request."""
         context.peers.register(WaitForPosition, self._handle_request)
@@ -66,7 +67,7 @@ class StaleReadTracker:
 
     def handle_reset(self) -> None:
         """A loaded state does not tell when its reports were made."""
-        self._report_times_s = [time.monotonic()] * self._context.config.node_count
+        self._report_times_s = [time.monotonic()] * MAX_NODE_COUNT
         self._change_position = self._context.state.cluster.position
 
     async def notify_nodes(self) -> StaleReads:
@@ -81,7 +82,7 @@ class StaleReadTracker:
         cluster, now_s = self._context.state.cluster, time.monotonic()
         end_times_s = {
             index: end_s
-            for index, (node, time_s) in enumerate(zip(cluster.nodes, self._report_times_s, strict=True))
+            for index, (node, time_s) in enumerate(zip(cluster.nodes, self._report_times_s, strict=False))
             if (end_s := time_s + node.max_stale_read_s * _MAX_CLOCK_RATE_RATIO) > now_s
             and self._reported_positions[index] < self._change_position
         }

@@ -106,8 +106,8 @@ class Coordinator:
         Each follows its shape index. Raises `UploadRefusedError`.
         """
 
-        def distribute_values(values: list[StoredValue]) -> Placement:
-            return Distribution(self._context, self._links, values).wait_until_durable()[0]
+        def distribute_values(values: list[StoredValue]) -> list[Placement]:
+            return Distribution(self._context, self._links, values).wait_until_durable()
 
         fields, count = [], max(1, int(1 / get_row_cost(runtime)))
         for group in (payloads[start : start + count] for start in range(0, len(payloads), count)):
@@ -116,11 +116,8 @@ class Coordinator:
                 StoredValue(create_attempt_id(position, index), runtime.federation_id, -1, data)
                 for index, data in group
             ]
-            _, holders, parity_count = await asyncio.to_thread(distribute_values, values)
-            fields += [
-                {"attempt_id": value.key, "holder_incarnations": holders, "parity_count": parity_count}
-                for value in values
-            ]
+            placements = await asyncio.to_thread(distribute_values, values)
+            fields += [{"attempt_id": value.key, "placements": placements} for value in values]
         return fields
 
     def _add_row(self, row: PendingUpload | PendingBlend) -> None:

@@ -1,0 +1,3 @@
+# Resizing a cluster
+
+Measurements follow.

@@ -1,0 +1,114 @@
+"""A node's files of each generation: its logs, its members, and the marker of a removed node."""
+
+import secrets
+import shutil
+from collections.abc import Collection
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from fedkin.cluster.config import Member, NodeConfig
+from fedkin.cluster.etcd.member_state import get_etcd_directory, lock_data_directory, write_bootstrap_state
+from fedkin.cluster.etcd.version import find_etcd
+from fedkin.ledger.placement.configuration import Configuration
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import create_directory, sync_directory, write_atomically
+
+_FOUNDER_FILE_NAME = "founder-id.1"
+_MEMBERS_FILE_NAME = "members.1"
+"""Holds the generation and the members of the checkpoint, which replace those of an older node.toml."""
+_REMOVAL_FILE_NAME = "removed.1"
+"""Holds the `Member.first_generation` of the removed machine. Each 1 is a format version."""
+_ERASED_PREFIXES = (
+    "etcd",
+    "ledger",
+    "segments",
+    "fragments",
+    "snapshots",
+    "damaged",
+    "members.",
+    "trim-bound.",
+    "scrub-position.",
+    "purged-count.",
+    "upload-quota.",
+)
+
+
+def apply_saved_members(config: NodeConfig) -> NodeConfig:
+    """Return `config` with the members of the last resize that the data directory knows."""
+    try:
+        content = (config.data_path / _MEMBERS_FILE_NAME).read_bytes()
+        generation, members = msgspec.json.decode(content, type=tuple[int, list[Member]])
+        if generation <= config.generation:
+            return config
+        saved = replace(config, generation=generation, members=members)
+        saved.__post_init__()
+    except (OSError, ValueError, msgspec.DecodeError):  # The ledger has them too, and rewrites the file.
+        return config
+    return saved if saved.member.first_generation == config.member.first_generation else config
+
+
+def save_members(config: NodeConfig, configuration: Configuration) -> None:
+    """Call it once the checkpoint has `configuration`."""
+    with suppress(OSError):
+        content = msgspec.json.encode((configuration.generation, configuration.members))
+        write_atomically(config.data_path / _MEMBERS_FILE_NAME, content)
+
+
+def prepare_data_directory(config: NodeConfig) -> None:
+    """Lock the directory. Raises `ConfigurationError` if a resize has removed the node."""
+    if config.node_count > 1:
+        find_etcd()  # Before any file is written, since bootstrap needs an empty data directory.
+    lock_data_directory(config)
+    if (path := config.data_path / _REMOVAL_FILE_NAME).exists():
+        _erase_data(config)
+        if path.read_bytes() == b"%d" % config.member.first_generation:
+            raise ConfigurationError(
+                f"a resize has removed node {config.node_index} and erased its data: disable its service"
+            )
+        path.unlink()
+        sync_directory(config.data_path)
+
+
+def erase_data_directory(config: NodeConfig) -> None:
+    """The next start completes an interrupted erasure."""
+    write_atomically(config.data_path / _REMOVAL_FILE_NAME, b"%d" % config.member.first_generation)
+    _erase_data(config)
+
+
+def _erase_data(config: NodeConfig) -> None:
+    """The directory may also hold the operator's files."""
+    for path in config.data_path.iterdir():
+        if path.name.startswith(_ERASED_PREFIXES) and path.suffix != ".toml":
+            shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
+    sync_directory(config.data_path)
+
+
+def create_founder(config: NodeConfig) -> str:
+    """Prepare a bootstrap, and return its id. The member may start only once the ledger has that id."""
+    directory = get_etcd_directory(config)
+    if not (path := directory / _FOUNDER_FILE_NAME).exists():
+        create_directory(directory, 0o700)
+        write_atomically(path, secrets.token_hex(8).encode())
+    write_bootstrap_state(config)
+    return path.read_text()
+
+
+def verify_founder(config: NodeConfig, founder_id: str) -> None:
+    """Discard a bootstrap unless the ledger has its id: an earlier disk of this node may have voted."""
+    directory = get_etcd_directory(config)
+    with suppress(FileNotFoundError):
+        if (directory / _FOUNDER_FILE_NAME).read_text() != founder_id:
+            (directory / "membership").unlink(missing_ok=True)
+            shutil.rmtree(directory)
+    if config.node_count == 1 and not (directory / "membership").exists():
+        write_bootstrap_state(config)  # An embedded log has no votes, and is empty until the seal.
+
+
+def remove_unused_logs(config: NodeConfig, last_generation: int, used_generations: Collection[int]) -> None:
+    for path in config.data_path.glob("etcd*"):
+        number = "0" if path.name == "etcd" else path.name.removeprefix("etcd-")
+        if number.isdecimal() and int(number) <= last_generation and int(number) not in used_generations:
+            shutil.rmtree(path)
+            sync_directory(config.data_path)
