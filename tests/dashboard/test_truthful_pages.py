@@ -101,5 +101,5 @@ def test_node_that_has_not_joined_does_not_call_a_federation_missing(page):
         cluster.start_node(0, wait=False)
         wait_until(lambda: "http_listening" in cluster.get_log_path(0).read_text(), "it listens", 120)
         open_dashboard(page, cluster, "#/chain")
-        expect(page.locator(".card-error", has_text="has not joined the cluster")).to_have_count(3)
+        expect(page.locator(".card-error", has_text="has not joined the cluster")).to_have_count(4)
         expect(page.locator("#page")).not_to_contain_text("does not exist")

@@ -21,3 +21,5 @@ class FederationUsage(Struct, frozen=True):
     p50_latency_s: float | None
     p99_latency_s: float | None
     """From an upload's last byte to its response, rounded up to a histogram bucket."""
+    latest_bytes: int = 0
+    """The size of the clients' latest uploads, of which each node caches its slice."""

@@ -1,4 +1,4 @@
-"""The recent sync rate and latency of the whole cluster.
+"""The recent sync rate and latency of the whole cluster, and its nodes' use of their capacity.
 
 Each node fetches the Prometheus counters of all nodes in every interval and appends the sum of their
 increases to its own history. So the sync path does no extra work, and a failure changes no past sample.
@@ -14,9 +14,11 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fedkin.cluster.network.peers import PeerError, Peers
+from fedkin.cluster.network.peers import PeerError
 from fedkin.protocol.schema import Bytes
+from fedkin.server.dashboard.capacity import CapacityMeter, NodeCapacity
 from fedkin.server.monitoring import metrics
+from fedkin.server.node import Node
 
 INTERVAL_S = 2.0
 SAMPLE_COUNT = 300
@@ -39,11 +41,12 @@ class ActivityPoint(Struct, frozen=True, gc=False):
 
 
 class Activity(Struct, frozen=True):
-    """`points` are consecutive intervals, oldest first."""
+    """`points` are consecutive intervals, oldest first. `nodes` are those that answered the last poll."""
 
     interval_s: float
     points: list[ActivityPoint]
     last_minute: ActivityPoint
+    nodes: list[NodeCapacity]
 
 
 class ActivityRequest(Struct):
@@ -53,22 +56,29 @@ class ActivityRequest(Struct):
 class ActivityReply(Struct):
     counters: list[int]
     history: list[list[float]]
+    capacity: NodeCapacity | None = None
 
 
 class ActivityRecorder:
-    def __init__(self, peers: Peers) -> None:
-        self._peers = peers
+    def __init__(self, node: Node) -> None:
+        self._peers = peers = node.context.peers
+        self._meter = CapacityMeter(node, SAMPLE_COUNT)
+        self._capacities: list[NodeCapacity] = []
         self._samples: collections.deque[list[float]] = collections.deque(maxlen=SAMPLE_COUNT)
         self._counters: dict[int, tuple[int, NDArray[np.int64]]] = {}
         """By node: the number of the poll that it last answered, and its counters then."""
         peers.register(ActivityRequest, self._answer_request)
 
     async def run(self) -> None:
+        await asyncio.gather(self._meter.run(INTERVAL_S), self._poll_nodes())
+
+    async def _poll_nodes(self) -> None:
         peers, needs_history = self._peers, True
         sample_time = time.monotonic()
         for poll_number in itertools.count():
             request = ActivityRequest(needs_history)
             replies = await asyncio.gather(*(self._fetch_reply(i, request) for i in range(peers.node_count)))
+            self._capacities = [reply.capacity for reply in replies if reply and reply.capacity]
             # A restarted node continues the history of a peer.
             histories = [reply.history for reply in replies if reply]
             if needs_history and len(histories) > 1:
@@ -95,6 +105,7 @@ class ActivityRecorder:
             INTERVAL_S,
             [_create_point(sample, INTERVAL_S) for sample in samples],
             _create_point(np.sum(recent, axis=0).tolist(), len(recent) * INTERVAL_S),
+            self._capacities,
         )
 
     def _update_counters(
@@ -117,7 +128,8 @@ class ActivityRecorder:
     async def _answer_request(
         self, request: ActivityRequest, buffers: list[Bytes]
     ) -> tuple[ActivityReply, tuple[()]]:
-        return ActivityReply(_read_counters(), list(self._samples) if request.includes_history else []), ()
+        history = list(self._samples) if request.includes_history else []
+        return ActivityReply(_read_counters(), history, self._meter.capacity), ()
 
 
 def estimate_quantile(cumulative_counts: Sequence[float], quantile: float) -> float | None:

@@ -42,6 +42,7 @@ class FleetClient(Struct, frozen=True, gc=False):
     version: int
     self_weight: float | None
     effective_neighbor_count: float | None
+    is_erased: bool = False
     position: Position | None = None
     is_outlier: bool = False
 
@@ -76,6 +77,7 @@ class _Columns(NamedTuple):
     versions: NDArray[np.int64]
     self_weights: NDArray[np.float64]
     effective_neighbor_counts: NDArray[np.float64]
+    erasures: NDArray[np.bool_]
 
 
 class ClientTable:
@@ -126,9 +128,10 @@ class ClientTable:
                 None if math.isnan(upload_time_s) else get_age_s(upload_time_s),
                 version,
                 None if math.isnan(self_weight) else round(self_weight, 4),
-                None if math.isnan(effective_count) else round(effective_count, 1),
+                None if math.isnan(count) else round(count, 1),
+                is_erased,
             )
-            for client_id, _, state_index, upload_time_s, version, self_weight, effective_count in rows
+            for client_id, _, state_index, upload_time_s, version, self_weight, count, is_erased in rows
         ]
 
     def _get_order(self, query: ClientQuery) -> NDArray[np.intp]:
@@ -168,6 +171,7 @@ def get_age_s(time_s: float) -> int:
 def _read_columns(clients: Sequence[Client]) -> _Columns:
     client_ids = [client.client_id for client in clients]
     times_s = np.array([client.upload.received_at_s if client.upload else np.nan for client in clients])
+    is_ever_erased = np.array([bool(each.erased_time_ms or each.erased_sequence) for each in clients], bool)
     conditions = {
         "revoked": np.array([client.token_hash is None for client in clients], bool),
         "online": times_s >= time.time() - ONLINE_AGE_S,
@@ -183,6 +187,7 @@ def _read_columns(clients: Sequence[Client]) -> _Columns:
         times_s,
         np.array([client.version for client in clients], np.int64),
         *_summarize_weights([client.model.blend.weights if client.model else b"" for client in clients]),
+        conditions["revoked"] & np.isnan(times_s) & is_ever_erased,
     )
 
 

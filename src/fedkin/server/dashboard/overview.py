@@ -23,6 +23,7 @@ class Overview(Struct, frozen=True):
     """`federations` may be outdated or incomplete unless `is_serving`.
 
     `accepts_uploads` is false without a quorum, or if less than a majority of the nodes has disk space.
+    `token_federation` is the only federation that the request's token can see.
     """
 
     node_index: int
@@ -30,6 +31,7 @@ class Overview(Struct, frozen=True):
     is_serving: bool
     accepts_uploads: bool
     federations: list[FederationSummary]
+    token_federation: str | None
 
 
 async def create_overview(node: Node, principal: Principal) -> Overview:
@@ -46,4 +48,5 @@ async def create_overview(node: Node, principal: Principal) -> Overview:
             for name, each in sorted(state.federations.items())
             if principal.can_see(name)
         ],
+        principal.federation,
     )

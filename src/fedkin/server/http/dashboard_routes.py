@@ -44,7 +44,7 @@ class DashboardRoutes:
         self._node = node
         directory = importlib.resources.files("fedkin.server.dashboard") / "static"
         self._files = {file.name: file.read_bytes() for file in directory.iterdir()}
-        self._activity = ActivityRecorder(node.context.peers)
+        self._activity = ActivityRecorder(node)
         self._fleets = FleetView(node.context)
         self._signals = SignalView(node.context)
 
@@ -68,7 +68,7 @@ class DashboardRoutes:
 
     @route("GET", "/v1/cluster/activity", "viewer", Activity)
     async def get_activity(self, request: Request) -> Response:
-        """Get the sync rate and latency of the last 10 minutes, summed over the nodes."""
+        """Get the cluster's sync rate and latency of the last 10 minutes, and each node's capacity."""
         return create_json_response(self._activity.get_cluster_activity())
 
     @route("GET", FEDERATION_PATH + "/fleet", "viewer", Fleet)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import threading
 from collections.abc import Iterator
 
 import prometheus_client
@@ -85,8 +86,15 @@ class _ProcessCollector(Collector):
         self._etcd_cpu_seconds = 0.0
         self._memory_bytes = 0
         self._children: list[psutil.Process] = []
+        self._lock = threading.Lock()
 
-    def update(self, node: Node) -> None:
+    def update(self, node: Node) -> float:
+        """Return the CPU time. Any thread may call it."""
+        with self._lock:
+            self._read_processes(node)
+            return self._cpu_seconds
+
+    def _read_processes(self, node: Node) -> None:
         main = psutil.Process()
         if node.context.peers.node_count > 1 and not any(child.is_running() for child in self._children):
             self._children = main.children()  # Slow: it reads every process of the machine.
@@ -120,6 +128,10 @@ def _get_private_bytes(process: psutil.Process) -> int:
 
 _PROCESSES = _ProcessCollector()
 prometheus_client.REGISTRY.register(_PROCESSES)
+
+
+def read_cpu_time_s(node: Node) -> float:
+    return _PROCESSES.update(node)
 
 
 async def update_node_metrics(node: Node) -> None:

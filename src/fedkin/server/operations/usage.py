@@ -111,6 +111,7 @@ class UsageReport:
                     counts.refusal_count,
                     _find_quantile_s(cumulative_counts, 0.5),
                     _find_quantile_s(cumulative_counts, 0.99),
+                    runtime.latest_count * runtime.schema.size_bytes,
                 )
             )
         return usages

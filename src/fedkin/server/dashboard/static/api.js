@@ -29,11 +29,17 @@ export async function fetchJson(path, signal, timeoutS = REQUEST_TIMEOUT_S) {
     showTokenError();
   }
   // A load balancer's error page is not JSON.
-  if (!response.headers.get("content-type")?.includes("json")) throw new Error(`HTTP status ${response.status}`);
+  if (!response.headers.get("content-type")?.includes("json")) throw new Error(`No node has answered: a proxy has returned HTTP status ${response.status}.`);
   const body = JSON.parse(await response.text(), parseValue);
   signal.throwIfAborted();
   if (!response.ok) throw new Error(body.message);
   return body;
+}
+
+/** `fetch` raises a `TypeError` for every failure of the network, with a text that differs between browsers. */
+function describeError(error) {
+  if (error instanceof DOMException) return "The node did not answer in time.";
+  return error instanceof TypeError || error instanceof SyntaxError ? "The node does not answer." : error.message;
 }
 
 /** Resolves after `durationS` if the tab is visible, and otherwise as soon as it becomes visible after that. */
@@ -59,7 +65,7 @@ export function createPoller(card, intervalS, signal, render) {
         message.textContent = "";
       } catch (error) {
         if (pathSignal.aborted) return;
-        message.textContent = error instanceof DOMException ? "The node did not answer in time." : error.message;
+        message.textContent = describeError(error);
       }
       card.removeAttribute("aria-busy");
       await waitForNextPoll(message.textContent ? RETRY_INTERVAL_S : intervalS);

@@ -50,14 +50,15 @@ function showRoute() {
   const isMissing = Boolean(health.overview?.is_serving) && !names.includes(route.federation);
   const key = createHash({ federation: route.federation, clientId: route.clientId });
   const isNewPage = page?.key !== key;
-  if (isNewPage || page.isMissing !== isMissing) {
+  const tokenFederation = health.overview?.token_federation ?? null;
+  if (isNewPage || page.isMissing !== isMissing || page.tokenFederation !== tokenFederation) {
     pageController.abort();
     pageController = new AbortController();
     const signal = AbortSignal.any([sessionController.signal, pageController.signal]);
     getElement("page").replaceChildren();
-    const options = { isMissing, fleetQuery: fleetQueries.get(route.federation) };
+    const options = { isMissing, tokenFederation, fleetQuery: fleetQueries.get(route.federation) };
     const createPage = route.clientId && !isMissing ? createClientPage : createOverviewPage;
-    page = { key, isMissing, ...createPage(getElement("page"), route, signal, options) };
+    page = { key, isMissing, tokenFederation, ...createPage(getElement("page"), route, signal, options) };
     if (names.includes(route.federation)) localStorage.setItem(LAST_FEDERATION_KEY, route.federation);
   }
   if (!route.clientId) fleetQueries.set(route.federation, route.query);
@@ -98,7 +99,8 @@ async function signIn(token) {
   const request = { headers: { Authorization: `Bearer ${encodeURIComponent(token)}` }, signal: AbortSignal.timeout(SIGN_IN_TIMEOUT_MS) };
   const response = await fetch("/v1/cluster", request).catch(() => null);
   if (!token || response?.status === 401) showTokenError();
-  else storeToken(token);
+  else if (response?.ok) storeToken(token);
+  else getElement("sign-in-error").textContent = `The node at ${location.host} ${response ? "cannot check the token now" : "does not answer"}. Try again, or open another node.`;
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {

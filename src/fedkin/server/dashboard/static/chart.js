@@ -15,8 +15,11 @@ function roundUpAxisLimit(value) {
   return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
 }
 
-/** Each of `series` is {color, values}, oldest value first. A null value leaves a gap. */
-export function renderChart(container, series, { formatValue, minLimit, firstLabel, lastLabel }) {
+/** By container, the pointer's position, which outlasts the chart that a poll replaces. */
+const pointerOffsets = new WeakMap();
+
+/** Each of `series` is {color, values, label}, oldest value first. A null value leaves a gap. */
+export function renderChart(container, series, { formatValue, minLimit, firstLabel, lastLabel, describePoint }) {
   const width = container.clientWidth;
   const limit = roundUpAxisLimit(Math.max(minLimit, ...series.flatMap(({ values }) => values)));
   const getY = (value) => MARGIN.top + (1 - value / limit) * (HEIGHT - MARGIN.top - MARGIN.bottom);
@@ -37,5 +40,22 @@ export function renderChart(container, series, { formatValue, minLimit, firstLab
     createSvgElement("text", { x: right, y: HEIGHT - 4, "text-anchor": "end" }, lastLabel),
   ];
   const attributes = { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img" };
-  container.replaceChildren(createSvgElement("svg", attributes, ...grid, ...labels, ...lines));
+  const readout = createSvgElement("g", { class: "readout" });
+  const chart = createSvgElement("svg", attributes, ...grid, ...labels, ...lines, readout);
+  function showPoint(offset) {
+    pointerOffsets.set(container, offset);
+    if (offset == null) return readout.replaceChildren();
+    const lastIndex = series[0].values.length - 1;
+    const index = Math.round(lastIndex * Math.min(1, Math.max(0, (offset - MARGIN.left) / (right - MARGIN.left))));
+    const x = MARGIN.left + (index * (right - MARGIN.left)) / Math.max(1, lastIndex);
+    const values = series.map(({ label, values }) => [label, values[index] == null ? "–" : formatValue(values[index], true)].join(" ").trim());
+    readout.replaceChildren(
+      createSvgElement("line", { x1: x, x2: x, y1: MARGIN.top, y2: HEIGHT - MARGIN.bottom }),
+      createSvgElement("text", { x: right, y: MARGIN.top + 14, "text-anchor": "end" }, `${describePoint(index)}: ${values.join(", ")}`),
+    );
+  }
+  for (const type of ["pointermove", "pointerdown"]) chart.addEventListener(type, ({ clientX }) => showPoint(clientX - chart.getBoundingClientRect().left));
+  container.onpointerleave = () => showPoint(null);
+  container.replaceChildren(chart);
+  showPoint(pointerOffsets.get(container));
 }

@@ -30,7 +30,7 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
     const { version } = getRoute();
     const selected = !version || String(newest?.model.version) === version ? newest : null;
     const lineage = selected?.model.lineage ?? [];
-    replaceContent(status, createBadge(client.state), createNote(describeSelection(client, selected, version)));
+    replaceContent(status, createBadge(client.is_erased ? "erased" : client.state), createNote(describeSelection(client, selected, version)));
     inputsNote.textContent = selected ? `Version ${selected.model.version}, ${formatCount(lineage.length, "upload")}` : "No model";
     for (const { name, format, note, tile } of signalViews) tile.update(format(selected?.signals[name]), note);
     if (selected?.model.replacement) inputsNote.textContent += `. ${describeReplacement(selected.model)}`;
@@ -59,6 +59,7 @@ function getPageQuery({ query }) {
 }
 
 function describeSelection(client, selected, version) {
+  if (client.is_erased) return "Its uploads and models were erased";
   const lastUpload = `last upload ${formatAge(client.upload_age_s)}`;
   if (!selected) return `${version ? `Version ${version} is not retained` : "No retained version"} · ${lastUpload}`;
   if (selected.model.version === client.version) return `Version ${client.version}, the latest · ${lastUpload}`;
@@ -75,8 +76,9 @@ function renderSignalCharts(signalViews, models) {
     if (models.length < 2) chart.replaceChildren();
     else {
       renderChart(chart, [{ color: "#2563eb", values: models.map(({ signals }) => signals[name]).toReversed() }], {
-        formatValue: format,
+        formatValue: (value) => format(value),
         minLimit: format === formatPercent ? 0.02 : 2,
+        describePoint: (index) => `Version ${models.at(-1 - index).model.version}`,
         firstLabel: formatAge(models.at(-1).upload_age_s),
         lastLabel: formatAge(models[0].upload_age_s),
       });

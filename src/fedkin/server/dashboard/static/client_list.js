@@ -68,8 +68,8 @@ export function createClientList(federation, className, signal, showCounts) {
     next.disabled = offset + PAGE_SIZE >= count;
     const rows = clients.map((client) => [
       createLink(client.client_id, { federation, clientId: client.client_id }),
-      createBadge(client.state),
-      formatAge(client.upload_age_s),
+      createBadge(client.is_erased ? "erased" : client.state),
+      client.is_erased ? "–" : formatAge(client.upload_age_s),
       formatPercent(client.self_weight),
       formatNumber(client.effective_neighbor_count, 1),
     ]);

@@ -1,9 +1,10 @@
 // The cluster's nodes and activity.
 
 import { createPoller } from "./api.js";
+import { chooseTone, renderNodeCapacities } from "./capacity.js";
 import { renderChart } from "./chart.js";
 import { createBadge, createCard, createElement, createLegend, createNote, renderTable } from "./elements.js";
-import { formatAge, formatBytes, formatLatency, formatNumber } from "./format.js";
+import { formatAge, formatBytes, formatLatency, formatNumber, formatPercent } from "./format.js";
 
 const RATE_LINES = [
   { label: "syncs", color: "#2563eb", field: "syncs_per_s" },
@@ -35,7 +36,7 @@ export function createNodesCard(tiles) {
     note.textContent = `As node ${overview.node_index} sees them`;
     const { nodes, zones } = overview.status;
     const insertZone = ([index, ...others], zone) => (zones.length ? [index, zone, ...others] : [index, ...others]);
-    const rows = nodes.map((node) => insertZone(createNodeRow(node, isCurrent), describeZone(zones, node.zone)));
+    const rows = nodes.map((node) => insertZone(createNodeRow(node, isCurrent, !overview.token_federation), describeZone(zones, node.zone)));
     renderTable(card.body, insertZone(NODE_COLUMNS, ["Zone", "left"]), rows);
   }
   return { element: card.element, showHealth };
@@ -58,7 +59,7 @@ function describeZone(zones, name) {
   return roundTripS ? `${name}, ${formatLatency(roundTripS)}` : name;
 }
 
-function createNodeRow(node, isCurrent) {
+function createNodeRow(node, isCurrent, hasFigures) {
   const isKnown = isCurrent && node.state !== "unreachable";
   const states = [isCurrent ? node.state : "unknown", ...(isKnown && node.is_slow ? ["slow"] : [])];
   const figures = [
@@ -68,19 +69,25 @@ function createNodeRow(node, isCurrent) {
     formatBytes(node.fragment_bytes),
     formatBytes(node.cache_bytes),
   ];
-  return [node.index, node.endpoint, createElement("span", "badges", ...states.map(createBadge)), ...figures.map((figure) => (isKnown ? figure : "–")), node.release || "–"];
+  return [node.index, node.endpoint, createElement("span", "badges", ...states.map(createBadge)), ...figures.map((figure) => (isKnown && hasFigures ? figure : "–")), node.release || "–"];
 }
 
 export function createActivityCards(tiles, signal) {
   const rate = createCard("Sync rate, all nodes", "span-6", createLegend(RATE_LINES));
   const latency = createCard("Sync latency on the server", "span-6", createLegend(LATENCY_LINES));
-  createPoller(rate.element, 5, signal, ({ interval_s, points, last_minute }) => {
+  const capacity = createCard("Capacity", "span-12", createNote("Peaks are those of the last 10 minutes"));
+  createPoller(rate.element, 5, signal, ({ interval_s, points, last_minute, nodes }) => {
+    const peakRate = Math.max(...points.map((point) => point.syncs_per_s));
+    tiles.currentRate.update(formatNumber(points.at(-1).syncs_per_s, 1), `Peak ${formatNumber(peakRate, 1)} in 10 minutes`);
+    const [usage, peakUsage] = ["used_core_count", "peak_core_count"].map((field) => Math.max(...nodes.map((node) => node[field] / node.core_count)));
+    if (nodes.length) tiles.cpu.update(formatPercent(usage), `Peak ${formatPercent(peakUsage)} in 10 minutes`, chooseTone(usage));
+    renderNodeCapacities(capacity.body, nodes);
     tiles.rate.update(formatNumber(last_minute.syncs_per_s, 1), `${formatNumber(last_minute.errors_per_s, 1)} errors/s, last minute`);
     tiles.latency.update(formatLatency(last_minute.p99_s), `p50 ${formatLatency(last_minute.p50_s)}, last minute`);
-    const getSeries = (lines) => lines.map(({ color, field }) => ({ color, values: points.map((point) => point[field]) }));
-    const labels = { firstLabel: formatAge(points.length * interval_s), lastLabel: "now" };
-    renderChart(rate.body, getSeries(RATE_LINES), { ...labels, minLimit: 2, formatValue: (value) => `${formatNumber(value)}/s` });
+    const getSeries = (lines) => lines.map(({ color, field, label }) => ({ color, label, values: points.map((point) => point[field]) }));
+    const labels = { firstLabel: formatAge(points.length * interval_s), lastLabel: "now", describePoint: (index) => formatAge((points.length - 1 - index) * interval_s) };
+    renderChart(rate.body, getSeries(RATE_LINES), { ...labels, minLimit: 2, formatValue: (value, isExact) => `${formatNumber(value, isExact ? 1 : 0)}/s` });
     renderChart(latency.body, getSeries(LATENCY_LINES), { ...labels, minLimit: 0.02, formatValue: formatLatency });
   })("/v1/cluster/activity");
-  return [rate.element, latency.element];
+  return [rate.element, latency.element, capacity.element];
 }

@@ -61,9 +61,9 @@ export function createTile(label) {
 const STATE_TONES = {
   good: ["ready", "online", "active"],
   neutral: ["never_uploaded", "unknown"],
-  bad: ["unreachable", "disk_full", "no_quorum", "partitioned", "certificate_expired", "revoked"],
+  bad: ["unreachable", "disk_full", "no_quorum", "partitioned", "certificate_expired", "revoked", "erased", "storage_limit"],
 };
-const STATE_LABELS = { stale: "silent", never_uploaded: "never synced", disk_full: "disk full", no_quorum: "no quorum", certificate_expired: "certificate expired" };
+const STATE_LABELS = { stale: "silent", never_uploaded: "never synced", disk_full: "disk full", no_quorum: "no quorum", certificate_expired: "certificate expired", storage_limit: "storage limit" };
 
 export function createBadge(state) {
   const tone = Object.keys(STATE_TONES).find((name) => STATE_TONES[name].includes(state)) ?? "warning";

@@ -1,11 +1,13 @@
 // Watches the node that serves the page, and words what an operator must know about the cluster.
 
 import { fetchJson, waitForNextPoll } from "./api.js";
-import { createElement } from "./elements.js";
-import { formatCount, formatNumber, formatTime } from "./format.js";
+import { createElement, createLink } from "./elements.js";
+import { formatAge, formatCount, formatNumber, formatTime } from "./format.js";
 
 const INTERVAL_S = 2;
 const TIMEOUT_S = 4;
+const MAX_NAME_COUNT = 5;
+const MAX_BACKUP_LAG_S = 60;
 const UNREADY_STATES = {
   unreachable: "Unreachable",
   stopping: "Stopping",
@@ -20,6 +22,12 @@ const PHASE_MESSAGES = {
   suspended: "is suspended, and serves no clients until 'fedkin federation resume'.",
   paused: "is paused for a move. Its clients wait.",
   moved: "has moved, and this cluster shows its state before the move. Its clients use",
+};
+const OTHER_PHASE_MESSAGES = {
+  suspended: "Suspended, and serving no clients",
+  importing: "Being imported",
+  paused: "Paused for a move",
+  moved: "Moved to another cluster",
 };
 
 /**
@@ -81,6 +89,46 @@ export function createAlerts(health, federationName) {
   const federation = federations.find(({ name }) => name === federationName);
   if (federation && federation.phase !== "active" && !status.pending_moves.includes(federationName)) {
     addAlert("warning", `The federation ${federationName} ${PHASE_MESSAGES[federation.phase]} ${federation.moved_endpoints.join(", ")}`);
+  }
+  for (const [phase, text] of Object.entries(OTHER_PHASE_MESSAGES)) {
+    const others = federations.filter((each) => each.phase === phase && each !== federation && !status.pending_moves.includes(each.name));
+    if (others.length) addAlert(phase === "suspended" ? "warning" : "neutral", `${text}: `, ...listFederations(others.map(({ name }) => name)), ".");
+  }
+  const [failingNodes, pendingNodes] = ["failing", "pending"].map((state) => listNodes(({ purge_state }) => purge_state === state));
+  if (failingNodes) addAlert("bad", `The purge fails on ${failingNodes}, so erased or deleted data is still on disk. The node's log has the cause.`);
+  if (pendingNodes) addAlert("neutral", `A purge is pending on ${pendingNodes}, which may still hold erased or deleted data.`);
+  if (status.resize?.step) addAlert(...describeResize(status.resize));
+  for (const alert of status.archive ? describeArchive(status.archive) : []) addAlert(...alert);
+  return alerts;
+}
+
+function listFederations(names) {
+  const links = names.slice(0, MAX_NAME_COUNT).flatMap((name, index) => [index ? ", " : "", createLink(name, { federation: name })]);
+  return names.length > MAX_NAME_COUNT ? [...links, ` and ${formatNumber(names.length - MAX_NAME_COUNT)} more`] : links;
+}
+
+function describeResize({ step, members, target_members, target_nodes }) {
+  const convertedCount = target_nodes.filter(({ state }) => state === "converted").length;
+  const remainingCount = Math.max(0, ...target_nodes.map((node) => node.remaining_upload_count));
+  const failed = target_nodes.find(({ state, error }) => error || state === "unreachable");
+  return [
+    failed ? "warning" : "neutral",
+    `The cluster is being resized from ${members.length} to ${formatCount(target_members.length, "node")} (${step}): ${convertedCount} converted`,
+    remainingCount ? `, and up to ${formatCount(remainingCount, "upload")} left on a node.` : ".",
+    failed ? ` Node ${failed.index}: ${failed.error || "unreachable"}` : "",
+  ];
+}
+
+function describeArchive({ errors, backup_errors, backup_lags_s, is_start_waiting, is_start_unchecked }) {
+  const alerts = [];
+  const [error, backupError] = [errors, backup_errors].map((each) => Object.entries(each)[0]);
+  if (is_start_waiting) alerts.push(["bad", "The nodes have started, and wait for the archive before they serve."]);
+  if (is_start_unchecked) alerts.push(["warning", "The nodes have started without checking the archive for a rollback."]);
+  if (error) alerts.push(["bad", `Node ${error[0]} cannot use the archive, so a restore could undo new revocations: ${error[1]}`]);
+  const late = Object.entries(backup_lags_s).filter(([, lagS]) => lagS > MAX_BACKUP_LAG_S).sort((left, right) => right[1] - left[1]);
+  if (late.length) {
+    const cause = backupError ? ` Node ${backupError[0]}: ${backupError[1]}` : "";
+    alerts.push(["warning", `The archive lacks changes from ${formatAge(late[0][1])} of `, ...listFederations(late.map(([name]) => name)), `.${cause}`]);
   }
   return alerts;
 }

@@ -1,17 +1,20 @@
 // The first page: the cluster, and the selected federation's fleet.
 
 import { createPath, createPoller } from "./api.js";
+import { createFederationsCard } from "./capacity.js";
 import { createClientList } from "./client_list.js";
 import { createActivityCards, createNodesCard } from "./cluster.js";
 import { createBadge, createCard, createElement, createNote, createTile, renderTable, replaceContent } from "./elements.js";
 import { SIGNALS, formatNumber } from "./format.js";
 import { FleetMap } from "./map.js";
 
-export function createOverviewPage(page, { federation }, signal, { isMissing }) {
+export function createOverviewPage(page, { federation }, signal, { isMissing, tokenFederation }) {
   const tiles = {
     failures: createTile("Failures that can be absorbed"),
     nodes: createTile("Nodes ready"),
     rate: createTile("Syncs per second"),
+    currentRate: createTile("Current sync rate"),
+    cpu: createTile("CPU of the busiest node"),
     latency: createTile("Sync latency, p99"),
     online: createTile("Clients online"),
     stale: createTile("Clients silent"),
@@ -20,11 +23,16 @@ export function createOverviewPage(page, { federation }, signal, { isMissing }) 
   const nodes = createNodesCard(tiles);
   const fleet = federation && !isMissing ? createFleetCards(federation, tiles, signal) : null;
   const tileRow = createElement("div", "tiles span-12", ...Object.values(tiles).map((tile) => tile.element));
-  page.append(tileRow, ...createActivityCards(tiles, signal), heading, ...(fleet?.elements ?? []), nodes.element);
+  // The cluster's activity includes that of the other federations.
+  for (const tile of [tiles.rate, tiles.currentRate, tiles.cpu, tiles.latency]) tile.element.hidden = Boolean(tokenFederation);
+  const activityCards = tokenFederation ? [] : createActivityCards(tiles, signal);
+  const federations = createFederationsCard(federation, signal);
+  page.append(tileRow, ...activityCards, heading, ...(fleet?.elements ?? []), nodes.element, federations.element);
   return {
     showRoute: (route) => fleet?.showRoute(route),
     showHealth(health) {
       nodes.showHealth(health);
+      federations.showHealth(health);
       replaceContent(heading, ...describeFederation(federation, health));
     },
   };
