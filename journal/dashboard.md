@@ -134,3 +134,18 @@ storage holds the token under a one-time pad, and a session cookie holds the pad
 
 The page switched federations because an address without one meant "the first of the list". The first choice is now
 written into the address, like the rest of the view's state.
+
+## Capacity
+
+In a trial the page showed the same health at 27 and at 834 syncs a second: it had rates, but no limit to compare them with.
+
+| Option | Result |
+|---|---|
+| Estimate the highest possible rate | Rejected. It depends on the models' sizes and on which resource ends first, so the figure would often be wrong |
+| Add the figures to the heartbeats | Rejected. Those run ten times a second between all nodes, for a page that is rarely open |
+| **Each node samples itself, and the existing poll of the activity carries it** | Chosen. It needs no further request |
+
+A full cache is normal, so its bar is red only if the latest uploads do not fit. CPU time is not measured by federation, since a round mixes them. The table shows each one's part of the uploads instead.
+
+With 1,000 federations on three nodes that share three cores, the page was complete 1.0 s after its first request. `/v1/usage` took 18 to 38 ms for 197 KB, and the overview 4 ms for 83 KB.
+The table has 15 rows and a search, and a banner names at most five federations.

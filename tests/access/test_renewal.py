@@ -277,3 +277,19 @@ def test_renewals_add_few_records_to_the_archive_and_never_outrank_a_later_revoc
     confirm_records()
     assert archived_hashes == {key: each.token_hash for key, each in federation.clients.items()}
     assert not driver.cluster.archive.deferred_renewal_names
+
+
+def test_tokens_and_the_audit_log_survive_a_resize(tmp_path):
+    with LocalCluster(1) as cluster:
+        store = Store(cluster, tmp_path)
+        store.renew_token()
+        kept, revoked = (cluster.admin.create_token(name, "owner")[0] for name in ("kept", "revoked"))
+        cluster.admin.revoke_token("revoked")
+        cluster.resize(3)
+        cluster.kill_node(0)
+        store.use_cluster(cluster)
+        store.sync()
+        holder = RawClient(cluster, kept, node_index=2)
+        wait_until(lambda: holder.send("GET", "/v1/tokens").status == 200, "node 2 accepts the token")
+        assert "revoke_token" in [each.operation for each in cluster.admin.iterate_audit_log()]
+        assert RawClient(cluster, revoked, node_index=2).send("GET", "/v1/tokens").status in (401, 503)

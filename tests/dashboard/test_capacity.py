@@ -2,9 +2,11 @@
 
 import re
 
+import msgspec
 import pytest
 from playwright.sync_api import expect
 
+from fedkin.protocol.resize import NodeProgress, ResizeStatus
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import unmount_archive
 from tests.dashboard.pages import get_card, get_tile, open_dashboard, submit_text
@@ -85,3 +87,29 @@ def test_node_that_is_down_signs_nobody_in_and_shows_no_raw_error(page):
         submit_text(page, "#token", "wrong")
         expect(page.locator("#sign-in-error")).to_contain_text("does not answer")
         expect(page.locator("#navigation")).to_be_hidden()
+
+
+def test_banners_show_the_progress_of_a_resize_and_the_lag_of_the_archive(page, cluster):
+    """Both are too short or too slow to provoke, so they are added to the node's real answer."""
+    members = list(cluster.configs[0].members)
+    nodes = [
+        NodeProgress(0, "converted"),
+        NodeProgress(1, "converting", 1200),
+        NodeProgress(2, "unreachable"),
+    ]
+    resize = msgspec.to_builtins(ResizeStatus(0, members, 1, "converting", 3 * members, nodes))
+
+    def add_conditions(route):
+        overview = RawClient(cluster, cluster.admin_token).send("GET", "/v1/cluster/overview").json
+        assert overview["status"]["resize"] is None
+        overview["status"]["resize"] = resize
+        overview["status"]["archive"]["backup_lags_s"] |= {"tenant-03": 600, "tenant-04": 59}
+        route.fulfill(json=overview)
+
+    page.route("**/v1/cluster/overview", add_conditions)
+    open_dashboard(page, cluster)
+    expect(page.locator("#alerts")).to_contain_text(
+        "to 3 nodes (converting): 1 converted, and up to 1,200 uploads left on a node. Node 2: unreachable"
+    )
+    expect(page.locator("#alerts")).to_contain_text("The archive lacks changes from 10 min ago of tenant-03")
+    page.unroute_all(behavior="ignoreErrors")

@@ -171,6 +171,7 @@ async def test_long_history_with_gaps_is_searched_by_time_and_sampled_evenly():
         for time_s, version in reversed(versions.items())
     ]
     replica = SimpleNamespace(
+        state=SimpleNamespace(federations={}),
         history_gap=None,
         list_models=lambda _, __, maximum, limit: [each for each in models if each.version <= maximum][
             :limit
