@@ -225,6 +225,24 @@ async def test_two_nodes_with_different_damage_repair_each_other_and_a_wiped_one
         assert_has_sync(replica.database.history, outcome)
 
 
+async def test_small_pieces_of_many_federations_are_merged_in_one_step(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "MERGED_PIECE_COUNT", 100)
+    replica = open_replica(tmp_path / "ledger")
+    driver, names = LedgerDriver(3, replica.machine), "ghij"
+    for name in names:
+        driver.apply(create_federation_record(driver, name))
+        driver.apply(CredentialRecord(name, [CredentialChange("a", 0, "hash")]))
+    for sequence in range(1, 16):
+        for name in names:
+            driver.apply(driver.create_upload("a", sequence, federation=name))
+        if sequence % 5 == 0:
+            await replica.write_checkpoint()
+            run_maintenance(replica)
+    monkeypatch.setattr(maintenance, "MERGED_PIECE_COUNT", 3)
+    assert replica.database.history_maintenance.run_step()
+    assert [each.info.row_count for each in replica.database.history.store.view.list_pieces()] == [15] * 4
+
+
 async def test_uploads_that_filled_gaps_are_found_in_any_piece(tmp_path, monkeypatch):
     monkeypatch.setattr(maintenance, "MERGED_PIECE_COUNT", 100)
     replica = open_replica(tmp_path / "ledger")

@@ -1,10 +1,10 @@
 """Seals the journal, merges small pieces, and removes deleted, erased and expired rows.
 
-Each step writes at most one piece of `MAX_PIECE_ROWS`, or the journal's rows, so it needs bounded space.
+Each step writes at most `MAX_PIECE_ROWS`, or the journal's rows, so it needs bounded space.
 """
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from fedkin.ledger.history.expiry import RowFilter, is_expiry_due
@@ -24,6 +24,10 @@ from fedkin.ledger.history.tail import Chunk, merge_chunks
 
 MAX_JOURNAL_ROWS = 65_536
 """Receipts and lineages together. They take 30 MB of memory with 32 neighbors."""
+_MAX_JOURNAL_SCALE = 8
+_FEDERATIONS_PER_JOURNAL = 256
+"""The journal has `MAX_JOURNAL_ROWS` for this many federations each, since their pieces would be tiny."""
+_PIECE_COST_ROWS = 1024
 MAX_PIECE_ROWS = 2**19
 MERGED_PIECE_COUNT = 8
 _MAX_PIECE_BYTES = 256 * 2**20
@@ -134,11 +138,13 @@ class HistoryMaintenance:
         return False
 
     def _rewrite_journal(self, change: Change) -> bool:
-        """Seal the federations with the most rows, until at most half of `MAX_JOURNAL_ROWS` remain."""
+        """Seal the federations with the most rows, until at most half of the journal's limit remains."""
         view = change.view
+        scale = min(1 + len(view.policies) // _FEDERATIONS_PER_JOURNAL, _MAX_JOURNAL_SCALE)
+        max_row_count = scale * MAX_JOURNAL_ROWS
         row_count = sum(chunk.row_count for chunk in view.chunks)
         must_rewrite = (
-            row_count >= MAX_JOURNAL_ROWS or self._needs_new_journal or self._has_deleted_journal_rows(view)
+            row_count >= max_row_count or self._needs_new_journal or self._has_deleted_journal_rows(view)
         )
         interval_s = max(_MIN_JOURNAL_EXPIRY_INTERVAL_S, row_count / _CHECKED_JOURNAL_ROWS_PER_S)
         if not must_rewrite and time.monotonic() - self._journal_checked_at_s < interval_s:
@@ -159,7 +165,7 @@ class HistoryMaintenance:
                 batches = [group[federation_id]] if federation_id in group else []
                 if table is MODELS or not self._store.damaged_names:
                     batches = list(RowFilter(view, federation_id, table, 0, MAX_KEY).filter_batches(batches))
-                if remaining_count > MAX_JOURNAL_ROWS // 2:
+                if remaining_count > max_row_count // 2:
                     change.add_piece(table, batches)
                 else:
                     remaining[table.name] += batches
@@ -194,24 +200,37 @@ class HistoryMaintenance:
         return True
 
     def _expire_rows(self, change: Change) -> bool:
-        for piece in change.view.list_pieces():
-            if is_expiry_due(change.view, piece) and self._is_intact(piece) and not piece.info.is_provisional:
-                return self._rewrite_pieces(change, [piece])
-        return False
+        pieces = (each for each in change.view.list_pieces() if is_expiry_due(change.view, each))
+        return self._rewrite_runs(change, ([each] for each in pieces if self._is_rewritable(each)))
 
     def _merge_pieces(self, change: Change) -> bool:
+        return self._rewrite_runs(change, filter(None, map(self._find_merge, change.view.pieces.values())))
+
+    def _find_merge(self, pieces: Sequence[Piece]) -> Sequence[Piece]:
         """A merge at least doubles the piece of each of its rows, which bounds how often a row is written."""
-        for pieces in change.view.pieces.values():
-            row_counts = [each.info.row_count for each in pieces]
-            for start in range(len(pieces) - MERGED_PIECE_COUNT + 1):
-                window = slice(start, start + MERGED_PIECE_COUNT)
-                if (
-                    2 * max(row_counts[window]) <= sum(row_counts[window]) <= MAX_PIECE_ROWS
-                    and sum(each.info.size_bytes for each in pieces[window]) <= _MAX_PIECE_BYTES
-                    and all(self._is_intact(each) and not each.info.is_provisional for each in pieces[window])
-                ):
-                    return self._rewrite_pieces(change, pieces[window])
-        return False
+        row_counts = [each.info.row_count for each in pieces]
+        for start in range(len(pieces) - MERGED_PIECE_COUNT + 1):
+            window = slice(start, start + MERGED_PIECE_COUNT)
+            if (
+                2 * max(row_counts[window]) <= sum(row_counts[window]) <= MAX_PIECE_ROWS
+                and sum(each.info.size_bytes for each in pieces[window]) <= _MAX_PIECE_BYTES
+                and all(map(self._is_rewritable, pieces[window]))
+            ):
+                return pieces[window]
+        return ()
+
+    def _is_rewritable(self, piece: Piece) -> bool:
+        return self._is_intact(piece) and not piece.info.is_provisional
+
+    def _rewrite_runs(self, change: Change, runs: Iterable[Sequence[Piece]]) -> bool:
+        """Small pieces share a step, since each step looks at all pieces and commits."""
+        row_count = 0
+        for run in runs:
+            row_count += sum(each.info.row_count + _PIECE_COST_ROWS for each in run)
+            if change.removed and row_count > MAX_PIECE_ROWS:
+                break
+            self._rewrite_pieces(change, run)
+        return bool(change.removed)
 
     def _rewrite_pieces(self, change: Change, pieces: Sequence[Piece]) -> bool:
         table, row_filter = pieces[0].table, _create_filter(change.view, pieces)

@@ -1,5 +1,6 @@
 """Writes sorted batches to a piece. Its memory holds one batch, the piece's index and its input ids."""
 
+import os
 import secrets
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -31,7 +32,7 @@ from fedkin.ledger.history.rows import (
     concatenate_batches,
     sort_distinct,
 )
-from fedkin.protocol.files import open_atomically
+from fedkin.protocol.files import open_descriptor
 
 ROWS_PER_BLOCK = {"uploads": 256, "models": 128}
 _INDEX_ENTRIES_PER_BLOCK = 1024
@@ -53,13 +54,16 @@ def write_piece(
     batches: Iterable[Batch],
     compute_expiry_keys: Callable[[Rows], Integers] = get_expiry_keys,
 ) -> Piece | None:
-    """Return the synced piece, or None if there is no row. The rows are of one federation, and sorted."""
+    """Return the piece, or None if there is no row. The rows are of one federation, and sorted.
+
+    The file is synced, but not its directory.
+    """
     blocks = iterate_blocks(table, batches, ROWS_PER_BLOCK[table.name])
     if (block := next(blocks, None)) is None:
         return None
     federation_id = int(block.rows["federation_id"][0])
     index_entries, expiry_keys, input_ids = [], [], [NO_INTEGERS]
-    with open_atomically(path, 0o600) as file:
+    with open(path, "wb", opener=open_descriptor) as file:
         writer = _BlockWriter(file)
         while block is not None:
             index_entries.append(_create_index_entries(table, block.rows, len(writer.entries)))
@@ -87,6 +91,8 @@ def write_piece(
         distinct_ids = sort_distinct(np.concatenate(input_ids)).view(INPUT_DTYPE)
         writer.add_section(Section.INPUT_IDS, distinct_ids, "upload_id", MAX_ROW_COUNT)
         size_bytes = writer.finish_file(info)
+        file.flush()
+        os.fdatasync(file.fileno())
     return Piece(path, msgspec.structs.replace(info, size_bytes=size_bytes))
 
 

@@ -19,7 +19,7 @@ from fedkin.ledger.history.rows import Batch, Integers, Rows, Table
 from fedkin.ledger.history.sources import Source
 from fedkin.ledger.history.tail import Chunk, ChunkSource, add_chunk
 from fedkin.ledger.history.update import HistoryUpdate
-from fedkin.protocol.files import create_directory
+from fedkin.protocol.files import create_directory, sync_directory
 
 ResultT = TypeVar("ResultT")
 
@@ -238,6 +238,8 @@ class HistoryStore:
     def _commit_change(self, change: Change, commit_edit: Callable[[ManifestEdit], None]) -> None:
         added, removed = [each.info for each in change.added], [each.info for each in change.removed]
         obsolete_names = {each.name for each in removed} - {each.name for each in added}
+        if added:
+            sync_directory(self.directory)
         journal = append_chunks(self.directory, Journal(), [change.chunk]) if change.chunk else Journal()
         with self._write_lock:
             view, chunks = self.view, self.view.chunks

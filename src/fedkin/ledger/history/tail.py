@@ -28,13 +28,15 @@ class Chunk:
         self.federation_ids: frozenset[int] = frozenset(
             sort_distinct(np.append(uploads.rows["federation_id"], models.rows["federation_id"])).tolist()
         )
-        self._upload_ids = self.uploads.rows["upload_id"].copy()
+        self.keys = {table.name: self.get_batch(table).rows[table.key].copy() for table in (UPLOADS, MODELS)}
+        """Contiguous, since `searchsorted` would copy a column for each search."""
 
     def get_batch(self, table: Table) -> Batch:
         return self.models if table is MODELS else self.uploads
 
     def find_uploads(self, upload_ids: Integers) -> Batch:
-        indexes = self._upload_ids.searchsorted(upload_ids[are_members(upload_ids, self._upload_ids)])
+        keys = self.keys[UPLOADS.name]
+        indexes = keys.searchsorted(upload_ids[are_members(upload_ids, keys)])
         return self.uploads.select_rows(indexes)
 
 
@@ -62,7 +64,8 @@ class ChunkSource:
         self.first_key, self.last_key = (int(keys[0]), int(keys[-1])) if len(keys) else (0, -1)
 
     def iterate_batches(self, after_key: int, last_key: int) -> Iterator[Batch]:
-        yield self._select_federation(self._batch).select_range(self._table, after_key, last_key)
+        start, stop = self._chunk.keys[self._table.name].searchsorted([after_key, last_key], "right")
+        yield self._select_federation(self._batch.split_rows(max(start, stop))[0].split_rows(start)[1])
 
     def find_uploads(self, upload_ids: Integers) -> list[Batch]:
         return [self._select_federation(self._chunk.find_uploads(upload_ids))]

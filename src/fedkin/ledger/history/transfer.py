@@ -21,7 +21,6 @@ from fedkin.ledger.history.sources import merge_sources
 from fedkin.ledger.history.store import Change, HistoryStore, ManifestEdit, View
 from fedkin.ledger.history.tail import Chunk, merge_chunks
 from fedkin.protocol.errors import UnavailableError
-from fedkin.protocol.files import sync_directory
 
 
 class HistoryGap(msgspec.Struct, frozen=True, array_like=True):
@@ -134,7 +133,6 @@ def import_history(
                 change.added.append(Piece(path, replace(info, is_provisional=False)))
             else:
                 change.add_piece(piece.table, piece.iterate_batches(after_key, last_key))
-        sync_directory(store.directory)
         change.chunk = merge_chunks([decode_journal(listing.journal), *change.view.chunks])
         if commit_edit:
             _close_gap(change, listed_names)

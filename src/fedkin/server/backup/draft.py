@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from typing import TypeVar, TypeVarTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -33,6 +34,12 @@ from fedkin.server.transfer.exporter import Exporter
 MAX_CONCURRENT_SEGMENT_COUNT = 4
 _MAX_READ_BYTES = 2 * 2**20
 """Larger buffers would be mapped anew for each read, and then stay with the allocator of each thread."""
+_MAX_INLINE_ROW_COUNT = 32
+_BYTES_PER_ROW = 4096
+"""A block of this size takes about as long to encode as a row."""
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
 
 
 class Draft:
@@ -77,7 +84,11 @@ class Draft:
 
     async def write_value(self, kind: ObjectKind, value: object) -> str:
         async def iterate_buffers() -> AsyncIterator[list[bytes]]:
-            yield [await asyncio.to_thread(encode_block, msgspec.msgpack.encode(value))]
+            yield [
+                await compute_result(
+                    len(data := msgspec.msgpack.encode(value)) // _BYTES_PER_ROW, encode_block, data
+                )
+            ]
 
         await self._directory.write_object(name := self._create_name(kind), iterate_buffers())
         return name
@@ -108,7 +119,7 @@ class Draft:
         batches = splitter.split_page(page)
         required = await self._write_batches([each for each in batches if each.kind == "required"], [])
         segments = await self._write_batches([each for each in batches if each.kind == "new"], rows.models)
-        erasures = await asyncio.to_thread(_find_erasures, rows.clients)
+        erasures = await compute_result(len(rows.clients), _find_erasures, rows.clients)
         is_complete = rows.is_complete and all(each.has_all_payloads() for each in batches)
         if rows.clients and not is_complete:
             manifest.client_names.append(await self.write_value("clients", ClientPage(rows.clients)))
@@ -145,7 +156,7 @@ class Draft:
 
     async def compact_segments(self, policy: CompactionPolicy, deadline: float) -> None:
         manifest = self.manifest
-        rewrites = await asyncio.to_thread(list_rewrites, manifest, policy)
+        rewrites = await list_rewrites(manifest, policy)
 
         async def run_rewrites() -> None:
             while rewrites and time.monotonic() < deadline:
@@ -227,7 +238,9 @@ class Draft:
                 sizes.update(zip(payloads, map(len, payloads.values()), strict=True))
                 yield list(payloads.values())
             arguments = name, content, sizes, self.manifest.erasure_count, self._context.state.cluster.clock_s
-            segment, blocks = await asyncio.to_thread(encode_segment, *arguments)
+            segment, blocks = await compute_result(
+                len(content.uploads) + len(content.models), encode_segment, *arguments
+            )
             segments.append(segment)
             yield blocks
 
@@ -239,10 +252,25 @@ class Draft:
         return name
 
 
-def list_rewrites(
+async def compute_result(row_count: int, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+    """Call `function` in a thread, unless that would cost more than its few rows."""
+    return (
+        await asyncio.to_thread(function, *arguments)
+        if row_count > _MAX_INLINE_ROW_COUNT
+        else function(*arguments)
+    )
+
+
+async def list_rewrites(
     manifest: Manifest, policy: CompactionPolicy
 ) -> list[tuple[list[Segment], Sequence[Segment]]]:
     """Return each run with its list. The required segments are in no order, so they are never merged."""
+    return await compute_result(len(manifest.list_segments()), _list_rewrites, manifest, policy)
+
+
+def _list_rewrites(
+    manifest: Manifest, policy: CompactionPolicy
+) -> list[tuple[list[Segment], Sequence[Segment]]]:
     required = manifest.required_segments
     return [
         *((required, run) for segment in required for run in policy.iterate_rewrites([segment])),

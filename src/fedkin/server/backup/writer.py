@@ -142,7 +142,7 @@ class BackupWriter:
         return bool(
             manifest.client_erasure_count != manifest.erasure_count
             or (manifest.backfill_cursor and not self._get_federation()[0].lifecycle.pending_backfill)
-            or await asyncio.to_thread(list_rewrites, manifest, self._create_policy(manifest))
+            or await list_rewrites(manifest, self._create_policy(manifest))
         )
 
     async def _run_maintenance(self, draft: Draft) -> None:

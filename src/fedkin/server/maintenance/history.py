@@ -9,6 +9,7 @@ import structlog
 
 from fedkin.ledger.history.journal import read_journal
 from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.ledger.history.store import HistoryStore
 from fedkin.ledger.replica import HistoryIncompleteError, Replica
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.state.context import NodeContext
@@ -19,7 +20,8 @@ _IDLE_TIME_RATIO = 50
 """A check of many federations' pieces is followed by a pause of this many times its CPU time."""
 _MAX_PAUSE_S = 5.0
 _SCRUB_INTERVAL_S = 5.0
-_MIN_SCRUB_COST_BYTES = 256 * 2**10
+_MIN_SCRUB_COST_BYTES = 2 * 2**20
+"""It bounds the CPU time for the small pieces of many federations."""
 
 _logger = structlog.get_logger()
 
@@ -47,18 +49,31 @@ async def maintain_history(context: NodeContext) -> None:
 
 
 async def scrub_history(replica: Replica, bytes_per_s: float) -> None:
-    """Verify every file again and again. The order is random, so that restarts starve no file."""
+    """Verify every file again and again."""
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_scrub_journal(replica, bytes_per_s))
+        tasks.create_task(_scrub_pieces(replica.database.history.store, bytes_per_s))
+
+
+async def _scrub_journal(replica: Replica, bytes_per_s: float) -> None:
+    """Its damage costs a start the whole ledger, so it does not wait for a pass over the pieces."""
     store = replica.database.history.store
     while True:
         await asyncio.sleep(_SCRUB_INTERVAL_S + store.view.manifest.journal.size_bytes / bytes_per_s)
-        journal, pieces = store.view.manifest.journal, store.view.list_pieces()
+        journal = store.view.manifest.journal
         try:
             await asyncio.to_thread(read_journal, store.directory, journal)
         except (OSError, ValueError) as error:
             if journal.name == store.view.manifest.journal.name:
                 _logger.error("history_damaged", cause=str(error))
                 replica.database.history_maintenance.request_new_journal()
-        for piece in random.sample(pieces, len(pieces)):
+
+
+async def _scrub_pieces(store: HistoryStore, bytes_per_s: float) -> None:
+    """The order is random, so that restarts starve no file."""
+    while True:
+        await asyncio.sleep(_SCRUB_INTERVAL_S)
+        for piece in random.sample(pieces := store.view.list_pieces(), len(pieces)):
             try:
                 await asyncio.to_thread(piece.verify_file)
             except DamagedPieceError as error:

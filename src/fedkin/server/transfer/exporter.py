@@ -42,6 +42,7 @@ from fedkin.server.state.phases import check_not_moved, get_history_id
 
 ROWS_PER_PAGE = 4096
 """The limit for each of uploads, models and clients."""
+_CLIENTS_PER_YIELD = 64
 _CHECKPOINT_TIMEOUT_S = 2.0
 _CHECKPOINT_POLL_INTERVAL_S = 0.1
 
@@ -80,6 +81,12 @@ class Exporter:
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:
         """Models and clients refer to uploads, so a page has them only if it has all remaining uploads."""
         federation = await self._read_federation(name)
+        encoded_clients = await _encode_clients(federation, cursor)
+        if (
+            federation is not self._context.state.federations.get(name)
+            or federation.lifecycle.pending_rollback
+        ):
+            raise UnavailableError(f"federation {name!r} was replaced while this node read the page")
         replica, cluster = self._context.replica, self._context.state.cluster
         payload_size_bytes = self._context.registry.get_runtime(name).schema.size_bytes
         if federation.lifecycle.pending_rollback:  # No copy may have a part of it.
@@ -106,7 +113,7 @@ class Exporter:
             credential_time_ms=lifecycle.credential_time_ms,
             extension_count=len(federation.definition.earlier_shapes),
         )
-        clients, client_cursor = _select_clients(federation, cursor, summary.round_id)
+        clients, client_cursor = _select_clients(federation, cursor, summary.round_id, encoded_clients)
 
         await self._sync_history()
         uploads = await asyncio.to_thread(
@@ -136,9 +143,7 @@ class Exporter:
                 upload_ages=ages.list_upload_ages(cluster, federation) if model_position == position else [],
                 model_ages=ages.list_model_ages(cluster, federation) if models else [],
             )
-        required = await asyncio.to_thread(
-            self._find_required_uploads, name, rows.clients, cursor.base_upload_id
-        )
+        required = await self._find_required_uploads(name, rows.clients, cursor.base_upload_id)
         uploads = required + uploads
         expiry_ages_s = await self._read_expiry_ages(federation, uploads)
         self._context.registry.get_runtime(name)  # A deletion may have removed rows meanwhile.
@@ -265,13 +270,14 @@ class Exporter:
             after_id = first[0].upload_id - 1 if first else last_id
         return ExportBase(after_id, last_id, position, upload_count, marks)
 
-    def _find_required_uploads(
+    async def _find_required_uploads(
         self, name: str, client_rows: list[bytes], base_upload_id: int
     ) -> list[Upload]:
-        if not base_upload_id:
-            return []
-        upload_ids = list_required_ids(list(map(CLIENT_DECODER.decode, client_rows)))
-        return self._context.replica.find_uploads(upload_ids[upload_ids <= base_upload_id].tolist(), name)
+        def find_uploads() -> list[Upload]:
+            upload_ids = list_required_ids(list(map(CLIENT_DECODER.decode, client_rows)))
+            return self._context.replica.find_uploads(upload_ids[upload_ids <= base_upload_id].tolist(), name)
+
+        return await asyncio.to_thread(find_uploads) if base_upload_id else []
 
     async def _read_retained_payload(self, upload: Upload) -> memoryview | None:
         if not self._context.is_retained(upload):
@@ -297,9 +303,9 @@ class Exporter:
     async def _read_expiry_ages(self, federation: Federation, uploads: list[Upload]) -> dict[int, int]:
         """Return by id the least number of seconds since the bytes have expired."""
         database, cluster = self._context.replica.database, self._context.state.cluster
-        positions = await asyncio.to_thread(
-            database.history.find_expiry_keys, federation.name, [each.upload_id for each in uploads]
-        )
+        if not (upload_ids := [each.upload_id for each in uploads if not self._context.is_retained(each)]):
+            return {}
+        positions = await asyncio.to_thread(database.history.find_expiry_keys, federation.name, upload_ids)
         marks, import_age_s = ages.list_position_ages(cluster), ages.get_import_age(cluster, federation)
         return {
             upload_id: ages.find_age(marks, position) if position >= 0 else import_age_s - position
@@ -345,18 +351,45 @@ def _read_models(
     return [row for _, row in rows], position, model_key
 
 
+def _list_changed_indexes(federation: Federation, cursor: ExportCursor) -> list[int]:
+    round_ids = federation.table.columns["changed_round_id"][cursor.client_index :]
+    indexes: list[int] = (
+        np.flatnonzero(round_ids >= cursor.min_round_id)[:ROWS_PER_PAGE] + cursor.client_index
+    ).tolist()
+    return indexes
+
+
+async def _encode_clients(federation: Federation, cursor: ExportCursor) -> dict[int, tuple[int, bytes]]:
+    """Return by index the `changed_round_id` and the row of the clients that the next page is likely to have.
+
+    At once, the rows of a page would block the event loop for 100 ms.
+    """
+    indexes, encoded = _list_changed_indexes(federation, cursor), {}
+    for count, index in enumerate(indexes, 1):
+        row = federation.clients_by_index[index].get_row()
+        encoded[index] = row.changed_round_id, msgspec.msgpack.encode(row)
+        if count % _CLIENTS_PER_YIELD == 0:
+            await asyncio.sleep(0)
+    return encoded
+
+
 def _select_clients(
-    federation: Federation, cursor: ExportCursor, round_id: int
+    federation: Federation, cursor: ExportCursor, round_id: int, encoded: dict[int, tuple[int, bytes]]
 ) -> tuple[list[bytes], ExportCursor]:
     """Continue the pass over the clients. The next pass selects those that changed since this one began."""
-    round_ids = federation.table.columns["changed_round_id"][cursor.client_index :]
-    offsets = np.flatnonzero(round_ids >= cursor.min_round_id)[:ROWS_PER_PAGE].tolist()
-    clients = [federation.clients_by_index[cursor.client_index + offset].get_row() for offset in offsets]
+    indexes = _list_changed_indexes(federation, cursor)
+    round_ids = federation.table.columns["changed_round_id"][indexes].tolist()
+    rows = [
+        each[1]
+        if (each := encoded.get(index)) and each[0] == changed_round_id
+        else msgspec.msgpack.encode(federation.clients_by_index[index].get_row())
+        for index, changed_round_id in zip(indexes, round_ids, strict=True)
+    ]
     pass_round_id = cursor.pass_round_id if cursor.client_index else round_id
-    if len(clients) == ROWS_PER_PAGE:
+    if len(rows) == ROWS_PER_PAGE:
         next_cursor = ExportCursor(
-            min_round_id=cursor.min_round_id, client_index=clients[-1].index + 1, pass_round_id=pass_round_id
+            min_round_id=cursor.min_round_id, client_index=indexes[-1] + 1, pass_round_id=pass_round_id
         )
     else:
         next_cursor = ExportCursor(min_round_id=pass_round_id + 1)
-    return list(map(msgspec.msgpack.encode, clients)), next_cursor
+    return rows, next_cursor
