@@ -20,6 +20,7 @@ from fedkin.ledger.records import (
 )
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.protocol.transfer import FIRST_MODEL_KEY, ExportCursor, ExportPage, UploadBatch
+from fedkin.server.state.shapes import FederationShapes
 from fedkin.server.transfer.exporter import Exporter
 from fedkin.server.transfer.importer import Importer
 from tests.ledger.records import CLIENT_IDS, LedgerDriver
@@ -46,7 +47,9 @@ class SimulatedNode(LedgerDriver):
             state=state,
             is_retained=state.is_retained,
             registry=Mock(
-                get_runtime=lambda name: SimpleNamespace(schema=schema, federation=self.federation)
+                get_runtime=lambda name: SimpleNamespace(
+                    schema=schema, shapes=FederationShapes(self.federation), federation=self.federation
+                )
             ),
             ledger=Mock(commit=AsyncMock(side_effect=self.apply)),
         )
