@@ -114,6 +114,18 @@ def test_store_that_starts_with_a_sorted_catalog_forecasts_but_uploads_nothing(s
     assert not any(b"PUT " in connection.sent for connection in store.proxy.connections)
 
 
+def test_agent_trains_again_from_the_model_of_a_rollback(store, single_node):
+    store.run_command()
+    admin, name = single_node.admin, store.federation.name
+    round_id = admin.get_phase(name).round_id
+    store.run_command()
+    admin.rollback_federation(name, confirm=name, to_round=round_id)
+    assert "synced to version 4" in store.run_command()
+    assert "a rollback has replaced the models before version 3" in store.read_report()["warnings"]
+    assert "previous" not in store.read_report()["holdout_wapes"]
+    assert load_model(store.directory / "a.state" / "adopted_model.msgpack").cloud_version >= 3
+
+
 def test_workbook_keeps_product_codes_as_text(store):
     store.run_command("--output", "out/forecast.xlsx")
     forecast = pl.read_excel(store.directory / "out" / "forecast.xlsx")

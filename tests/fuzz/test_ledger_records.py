@@ -114,7 +114,7 @@ def generate_records(driver):
     yield records.CredentialRecord("f", [records.CredentialChange("e", 0, "hash", 3)], 10, 5, 1000)
     history, client = get_lifecycle("f").history_key, driver.machine.state.federations["f"].clients["b"]
     yield records.PartitionRecord("f", history, [PartitionChange("e", 0, "a", 4)], 6)
-    yield records.FenceRecord("f", history, 0, "id", RollbackPoint(1, 1, 1, 1, True), b"\xc0", 0.0)
+    yield records.FenceRecord("f", history, 0, "id", RollbackPoint(1, 1, 1, 1), b"\xc0", 0.0)
     own_upload, origin = (
         pack_upload(client.upload, 0, 1) if client.upload else b"",
         ModelOrigin("rollback", 1, 1, True),

@@ -84,6 +84,15 @@ def test_rollback_of_a_list_to_a_time_and_its_reversal(cluster, name):
     assert fleet.clients[5].get_model(version=3).lineage == []
 
 
+def test_late_model_belongs_to_the_round_of_its_upload(cluster, name):
+    fleet = Fleet(cluster, name, 1)
+    receipt = fleet.clients[0].upload(fleet.train(fleet.models[0]))
+    expected = fleet.read_models()
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=receipt.round_id)
+    assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
 def test_erased_and_revoked_inputs_do_not_return(cluster, name):
     fleet = Fleet(cluster, name)
     round_id = fleet.run_rounds(5)

@@ -17,8 +17,7 @@ class RollbackPoint(msgspec.Struct, frozen=True, array_like=True):
     """The last upload up to that round, or 0."""
     upload_round_id: Counter
     time_ms: Counter
-    is_time_exact: bool
-    """Whether the point was given as a time. Otherwise `time_ms` dates only imported versions."""
+    """`MAX_COUNTER` if the point was given as a round."""
 
 
 class RollbackJob(msgspec.Struct, array_like=True):

@@ -156,24 +156,24 @@ class History:
             ((each.round_id, each.client_id, each.version), msgspec.msgpack.encode(each)) for each in models
         ]
 
-    def iterate_model_rows(self, federation: str, first_position: int) -> Iterator[Rows]:
-        """Yield pages of the unexpired models from a position on, without their neighbors."""
+    def iterate_models(self, federation: str, first_position: int, last_position: int) -> Iterator[Batch]:
+        """Yield pages of the unexpired models in a range of positions."""
 
-        def read_page(view: View) -> Rows:
+        def read_page(view: View) -> Batch:
             batches, row_count = list[Batch](), 0
-            for batch in _iterate_range(view, federation, MODELS, first_position - 1, MAX_KEY):
+            for batch in _iterate_range(view, federation, MODELS, first_position - 1, last_position):
                 rows, policy = batch.rows, view.policies[view.federation_ids[federation]]
                 # A page ends with all rows of a position.
                 if row_count >= ROWS_PER_PAGE and rows["round_id"][0] > batches[-1].rows["round_id"][-1]:
                     break
-                if len(rows := rows[policy.are_current(MODELS, rows)]):
-                    batches.append(Batch(rows))
-                    row_count += len(rows)
-            return concatenate_batches(MODELS, batches).rows
+                if (is_current := policy.are_current(MODELS, rows)).any():
+                    batches.append(batch.select_rows(is_current))
+                    row_count += len(batches[-1].rows)
+            return concatenate_batches(MODELS, batches)
 
-        while len(rows := self.store.read_view(read_page)):
-            yield rows
-            first_position = int(rows["round_id"][-1]) + 1
+        while len((page := self.store.read_view(read_page)).rows):
+            yield page
+            first_position = int(page.rows["round_id"][-1]) + 1
 
     def _find_client_rows(
         self, federation: str, table: Table, client_id: str, start_key: int, step: int, limit: int

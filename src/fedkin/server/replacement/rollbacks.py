@@ -143,7 +143,7 @@ class RollbackService:
             )
         await replica.sync_history()
         return await asyncio.to_thread(
-            find_point, replica.database.history, federation.name, target, last_upload_id, round_id, time_ms
+            find_point, replica.database.history, federation.name, target, last_upload_id, round_id
         )
 
     def _describe_status(self, federation: Federation) -> RollbackStatus:
