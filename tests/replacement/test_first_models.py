@@ -3,6 +3,7 @@
 import pytest
 
 from fedkin import Client, ConflictError, NotFoundError
+from tests.http.raw_client import RawClient
 from tests.replacement.fleet import Fleet, list_contents, list_input_ids
 from tests.transfer.commands import run_command
 
@@ -23,6 +24,11 @@ def test_new_client_starts_from_another_model(cluster, name, tmp_path, encoding)
     (model,) = fleet.read_models()
     assert list_contents([model]) == list_contents([source])
     assert (model.version, model.get_upload_sequence(), model.replacement.kind) == (1, 0, "like")
+    for path in ("fleet", "fleet/clients", "signals", "clients/new/neighbors", "clients/new/history"):
+        response = RawClient(cluster, cluster.admin_token).send("GET", f"/v1/federations/{name}/{path}")
+        assert response.status == 200
+    assert response.json["models"][0]["model"]["replacement"]["source_client_id"] == "store-2"
+    assert "copy of version 8 of store-2" in run_command(cluster, "client", "show", name, "new")
     cluster.admin.erase_client(name, "store-2", confirm="store-2")
     (model,) = fleet.read_models()
     assert (model.version, list_input_ids(model)) == (2, list_input_ids(source) - {"store-2"})

@@ -1,7 +1,5 @@
 """Rollbacks, first models and partitions across restarts, backups, the archive and moves."""
 
-import time
-
 import pytest
 
 from fedkin import Client, ModelReplacedError
@@ -86,8 +84,8 @@ def test_restore_repeats_later_partitions_and_can_discard_later_training(
         cluster.admin.enroll_clients(name, ["new"], partition="de")
         cluster.admin.set_partition(name, ["store-2"], "canary")
 
-        run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
-        fleet.roll_back(to=time.time())
+        output = run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+        run_command(cluster, *output.splitlines()[-1].partition("run: fedkin")[2].split(), "--confirm", name)
         cluster.admin.resume_federation(name, confirm=name, trust_credentials=not has_archive)
 
         assert [each.partition for each in cluster.admin.list_clients(name)] == ["", "", "canary", "de"]

@@ -1,5 +1,6 @@
 """The commands of `fedkin federation` that back up, restore and move a federation."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 
 import click
@@ -100,6 +101,11 @@ def restore_backup(
     if admin.get_federation(name).phase == "suspended":
         _print_missing_changes(name, admin.find_missing_changes(name))
         click.echo(f"It refuses all clients until you run: fedkin federation resume {name}")
+        if replaces:
+            click.echo(
+                "Clients will then upload their training since the backup. To refuse that, first run: "
+                f"fedkin federation rollback {name} --to {datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+            )
 
 
 @click.command("abandon-backfill")

@@ -25,6 +25,8 @@ class RollbackJob(msgspec.Struct, array_like=True):
     request_id: str
     point: RollbackPoint
     start_round_id: int
+    started_at_s: float
+    """In ledger time."""
     client_count: int
     pending_count: int
     inexact_count: int = 0

@@ -49,6 +49,7 @@ def apply_fence(state: LedgerState, changes: Changes, record: FenceRecord) -> Ve
         record.request_id,
         record.point,
         federation.get_round_id(position),
+        state.cluster.clock_s,
         count,
         count,
     )

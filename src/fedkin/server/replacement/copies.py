@@ -16,7 +16,7 @@ from fedkin.protocol.completeness import COUNT_MASK
 from fedkin.protocol.concurrency import gather_calls
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.reader import UploadLostError, UploadReader
+from fedkin.server.holder.reader import UploadReader
 from fedkin.server.replacement.sources import Source
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.coordinator import Coordinator
@@ -76,34 +76,34 @@ class ModelCopier:
     def __init__(self, runtime: FederationRuntime, coordinator: Coordinator) -> None:
         self._runtime, self._coordinator = runtime, coordinator
         self._inspected: dict[int, InspectedUpload] = {}
+        self._read_errors: dict[int, FedkinError] = {}
 
     async def inspect_inputs(self, reader: UploadReader, plans: Sequence[CopyPlan]) -> None:
-        """Read what the profiles of `plans` need. Raises `UnavailableError` or `UploadLostError`."""
+        """Read what the profiles of `plans` need. An unreadable input fails only the copies that have it."""
         missing = {each.upload_id: each for plan in plans if plan.needs_profile for each in plan.inputs}
         uploads = [missing[upload_id] for upload_id in sorted(missing.keys() - self._inspected.keys())]
-        count, errors = max(1, _READ_BYTES // self._runtime.schema.size_bytes), list[FedkinError]()
+        count, self._read_errors = max(1, _READ_BYTES // self._runtime.schema.size_bytes), {}
 
         async def inspect_group(group: list[Upload]) -> None:
             results = list(zip(group, await reader.read_payloads(group), strict=True))
-            errors.extend(result for _, result in results if isinstance(result, FedkinError))
+            self._read_errors |= {
+                each.upload_id: result for each, result in results if isinstance(result, FedkinError)
+            }
             payloads = {upload: result for upload, result in results if not isinstance(result, FedkinError)}
             self._inspected.update(await asyncio.to_thread(self._inspect_payloads, payloads))
 
         calls = (inspect_group(uploads[start : start + count]) for start in range(0, len(uploads), count))
         await gather_calls(calls, _CONCURRENT_READ_COUNT)
-        if lost_ids := [
-            each for error in errors if isinstance(error, UploadLostError) for each in error.upload_ids
-        ]:
-            raise UploadLostError(lost_ids)
-        if errors:
-            raise errors[0]
 
     async def create_copy(self, plan: CopyPlan, kind: Literal["rollback", "like"] | None) -> CopiedModel:
-        """Call `inspect_inputs` first if the client has an own input. It raises the same errors."""
+        """Call `inspect_inputs` first for an own input. Raises `UnavailableError` or `UploadLostError`."""
         federation, client, source = self._runtime.federation, plan.client, plan.source
         indexes = [federation.clients[upload.client_id].index for upload in plan.inputs]
         own_upload, profile = plan.own_upload, b""
         if own_upload and plan.needs_profile:
+            for upload in plan.inputs:
+                if error := self._read_errors.get(upload.upload_id):
+                    raise error
             profile = restore_profile(
                 client.profile,
                 [self._inspected[upload.upload_id] for upload in plan.inputs],

@@ -11,7 +11,7 @@ from fedkin.ledger.replacement_types import CopiedModel, RollbackJob
 from fedkin.protocol.concurrency import gather_calls
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.server.holder.reader import UploadLostError, UploadReader
-from fedkin.server.replacement.copies import ModelCopier, plan_copy
+from fedkin.server.replacement.copies import CopyPlan, ModelCopier, plan_copy
 from fedkin.server.replacement.rollbacks import Sources, load_sources
 from fedkin.server.replacement.sources import Source
 from fedkin.server.state.context import NodeContext
@@ -20,6 +20,7 @@ from fedkin.server.state.phases import get_time_ms
 from fedkin.server.sync.coordinator import Coordinator
 
 _POLL_INTERVAL_S = 0.2
+_RETRY_DELAY_S = 1.0
 _CLIENTS_PER_STEP = 96
 _MAX_RECORD_BYTES = 512 * 2**10
 _MAX_BLEND_BYTES = 64 * 2**20
@@ -77,8 +78,10 @@ class RollbackDriver:
                         await self._commit_copies(runtime, job, copier, found, sources[start : start + count])
             except FedkinError as error:
                 _logger.warning("rollback_delayed", federation=federation.name, cause=str(error))
+            except Exception:  # It would stop this node, and then each node that takes over.
+                _logger.exception("rollback_failed", federation=federation.name)
             if job.pending_count:
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await asyncio.sleep(_RETRY_DELAY_S)
         if not job.pending_count:
             duration_s = round(time.monotonic() - started_at, 2)
             _logger.info(
@@ -99,13 +102,22 @@ class RollbackDriver:
         """A lost input is removed from `found`, so that the next pass leaves it out."""
         federation = runtime.federation
         plans = [plan_copy(federation, source.client, source, found.uploads) for source in sources]
-        try:
-            await copier.inspect_inputs(self._reader, plans)
-            copies = await gather_calls(copier.create_copy(plan, "rollback") for plan in plans)
-        except UploadLostError as error:
-            for upload_id in error.upload_ids:
-                found.uploads.pop(upload_id, None)
-            return
+        await copier.inspect_inputs(self._reader, plans)
+
+        async def create_copy(plan: CopyPlan) -> CopiedModel | None:
+            try:
+                return await copier.create_copy(plan, "rollback")
+            except UploadLostError as error:
+                for upload_id in error.upload_ids:
+                    found.uploads.pop(upload_id, None)
+            except UnavailableError as error:
+                causes.add(str(error))
+            return None
+
+        causes: set[str] = set()
+        copies = list(filter(None, await gather_calls(map(create_copy, plans))))
+        if causes:
+            _logger.warning("rollback_delayed", federation=federation.name, cause=min(causes))
         if self._context.registry.runtimes.get(federation.name) is not runtime:
             raise UnavailableError(f"this node's state of federation {federation.name!r} was replaced")
         for group in _split_copies(copies):
@@ -117,6 +129,6 @@ class RollbackDriver:
 
 
 def _split_copies(copies: list[CopiedModel]) -> list[list[CopiedModel]]:
-    if len(copies) == 1 or len(msgspec.msgpack.encode(copies)) <= _MAX_RECORD_BYTES:
-        return [copies]
+    if len(copies) <= 1 or len(msgspec.msgpack.encode(copies)) <= _MAX_RECORD_BYTES:
+        return [copies] if copies else []
     return _split_copies(copies[: len(copies) // 2]) + _split_copies(copies[len(copies) // 2 :])

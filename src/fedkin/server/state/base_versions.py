@@ -20,6 +20,9 @@ from fedkin.protocol.errors import (
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 
+_MAX_HOLD_S = 60.0
+"""A few clients whose inputs are unreadable must not keep the others waiting."""
+
 
 async def check_base_version(
     context: NodeContext, caller: Caller, sequence: int, stated_version: int | None
@@ -44,7 +47,7 @@ async def check_base_version(
                 f"a rollback has replaced the models of client {client.client_id!r} before version "
                 f"{client.min_base_version}, so upload {sequence} is refused: train from the current model"
             )
-        if _is_held(runtime.federation, client):
+        if client.is_fenced or _is_held(runtime.federation, client, context.state.cluster.clock_s):
             raise OverloadedError(f"federation {caller.federation!r} is being rolled back")
     return dataclasses.replace(caller, base_version=base_version)
 
@@ -70,8 +73,8 @@ def _get_base_version(client: Client, stated_version: int | None) -> int:
     return 0 if client.has_unread_rollback or client.is_fenced else client.min_base_version
 
 
-def _is_held(federation: Federation, client: Client) -> bool:
+def _is_held(federation: Federation, client: Client, clock_s: float) -> bool:
     """Until a rollback ends, too few of its clients are neighbors again for a good blend."""
-    if not (job := federation.lifecycle.pending_rollback):
+    if not (job := federation.lifecycle.pending_rollback) or clock_s > job.started_at_s + _MAX_HOLD_S:
         return False
-    return client.is_fenced or any(each.round_id >= job.start_round_id for each in client.replacements[-1:])
+    return any(each.round_id >= job.start_round_id for each in client.replacements[-1:])
