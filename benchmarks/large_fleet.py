@@ -16,6 +16,7 @@ import numpy as np
 import psutil
 
 from benchmarks.synthetic_fleet import PARAMETERS, add_clients, get_client_id
+from fedkin.client.admin.local_files import LocalFiles
 from fedkin.testing import LocalCluster
 
 NODE_SCRIPT = """
@@ -137,6 +138,8 @@ def measure_fleet(client_count: int, federation_count: int, idle_s: float) -> No
     )
     counts = np.diff((client_count * shares.cumsum() / shares.sum()).round().astype(int), prepend=0)
     with LocalCluster(3, archive=None, node_command=[sys.executable, "-c", NODE_SCRIPT]) as cluster:
+        # Without an archive, each change would list all clients to save their credentials in a local file.
+        cluster.admin.local_files = LocalFiles(cluster.admin, None)
         empty_bytes = measure_idle_node(cluster, "idle without federations", 5)
         with report_phase(cluster, "create the federations"):
             for name in names:

@@ -26,5 +26,6 @@ def is_short_of_space(context: NodeContext) -> bool:
 
 
 def _list_upload_sizes(context: NodeContext) -> list[int]:
-    """Return the space for a full copy of each federation's upload, which a bare quorum must store."""
-    return [runtime.codec.padded_size + BLOCK_BYTES for runtime in context.registry.runtimes.values()]
+    """Return the space for a full copy of each size of upload, which a bare quorum must store."""
+    runtimes = {runtime.schema.size_bytes: runtime for runtime in context.registry.runtimes.values()}
+    return [runtime.codec.padded_size + BLOCK_BYTES for runtime in runtimes.values()]
