@@ -1,5 +1,6 @@
 """Erasures, deletions and snapshots take bounded transactions, and leave no bytes in `ledger.sqlite`."""
 
+import asyncio
 import random
 import sqlite3
 
@@ -8,6 +9,8 @@ import pytest
 from fedkin.attention.profiles import PROFILE_SIZE
 from fedkin.ledger.database import clients, snapshots
 from fedkin.ledger.records import CredentialChange, CredentialRecord, DeletionRecord, ErasureRecord
+from fedkin.ledger.state import create_state
+from fedkin.ledger.state_machine import StateMachine
 from tests.ledger.records import PROFILE, LedgerDriver
 from tests.ledger.test_replica import open_replica
 
@@ -118,3 +121,25 @@ async def test_snapshot_takes_small_transactions_and_a_failed_one_changes_nothin
     assert restarted.state == open_replica(path).state == sender.state
     ((row_count,),) = restarted.database._writer.execute("SELECT count(*) FROM clients")
     assert row_count == len(sender.state.federations["f"].clients)
+
+
+@pytest.mark.parametrize("uploads_per_iteration", [1, 20])
+async def test_checkpoint_that_copies_in_steps_has_the_state_of_one_position(
+    uploads_per_iteration, tmp_path, monkeypatch
+):
+    """With many uploads between its steps, no pass is short."""
+    monkeypatch.setattr("fedkin.ledger.replica._CLIENTS_PER_STEP", 16)
+    replica, generator = open_replica(tmp_path / "ledger"), random.Random(0)
+    driver = LedgerDriver(3, replica.machine)
+    driver.apply(CredentialRecord("f", [CredentialChange(each, 0, "hash") for each in CLIENT_IDS]))
+    first_position, task = driver.cluster.position, asyncio.create_task(replica.write_checkpoint())
+    while not task.done() and len(driver.log) < 5000:
+        await asyncio.sleep(0)
+        for _ in range(uploads_per_iteration):
+            driver.apply(driver.create_upload(generator.choice(CLIENT_IDS), len(driver.log), []))
+    assert await task
+    stored, expected = open_replica(tmp_path / "ledger").state, StateMachine(create_state(3))
+    assert stored.cluster.position > first_position + len(CLIENT_IDS) // 16
+    for position, record in enumerate(driver.log[: stored.cluster.position], 1):
+        expected.apply(position, record)
+    assert stored == expected.state

@@ -43,7 +43,7 @@ class ReferenceFederation:
     uploads: list = field(default_factory=list)
     settings_generation: int = 1
     first_attempt_position: int | None = 0
-    """None while it is paused."""
+    """None while it is paused or suspended."""
 
 
 class Reference:
@@ -133,6 +133,14 @@ class Reference:
         for each in federation.clients.values():
             each.has_erased_input |= bool(each.model and set(each.model.get_upload_ids()) & set(upload_ids))
         return upload_ids
+
+    def raise_versions(self, name, floor):
+        """Call it before the record is applied."""
+        for client in self.federations[name].clients.values():
+            client.version = max(floor, client.version + 1)
+            if client.model:
+                position = self.driver.cluster.position + 1
+                client.model = replace(client.model, version=client.version, round_id=position)
 
     def assert_equal_state(self, state):
         for name, expected_federation in self.federations.items():
@@ -244,6 +252,8 @@ def apply_other_record(generator, reference):
     )
     if expected.first_attempt_position is None:
         record = records.PhaseRecord(name, federation.lifecycle.generation, "active", None, 0)
+        if federation.lifecycle.phase == "suspended":
+            reference.raise_versions(name, federation.lifecycle.counter_floor)
         expected.first_attempt_position = driver.cluster.position + 1
     elif action == "enroll" or not client:
         client_id = f"client-{len(expected.clients)}"
@@ -264,13 +274,21 @@ def apply_other_record(generator, reference):
         record = records.SettingsRecord(name, expected.settings_generation, settings)
         expected.settings_generation += 1
     elif action == "pause":
-        record = records.PhaseRecord(name, federation.lifecycle.generation, "paused", None, 0)
+        phase, floor = generator.choice([("paused", 0), ("suspended", generator.randint(1, 50))])
+        record = records.PhaseRecord(name, federation.lifecycle.generation, phase, None, floor)
+        if phase == "suspended":
+            reference.raise_versions(name, floor)
         expected.first_attempt_position = None
     else:
         if all(each.first_attempt_position is not None for each in reference.federations.values()):
             driver.advance_time(12)
         return
     assert driver.apply(record).verdict is Verdict.APPLIED
+    for client_id, client in expected.clients.items():
+        if client.model and client.model.round_id == driver.cluster.position:
+            assert client.model in driver.machine.changes.list_client_models(
+                driver.machine.state, name, client_id
+            )
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -168,6 +168,27 @@ class ClientTable:
         is_used = np.arange(matrix.shape[1]) < counts[:, None]
         return matrix[is_used], np.repeat(np.arange(start, start + len(counts)), counts)
 
+    def get_versions(self, start: int) -> NDArray[np.int64]:
+        """Return `Client.version` of the clients from `start` on."""
+        rows = self.columns[start:]
+        return np.where(rows["model"]["federation_id"], rows["model"]["version"], rows["base_version"])
+
+    def set_changed_round_ids(self, start: int, round_id: int) -> None:
+        """Set it for the clients from `start` on."""
+        column = self.columns["changed_round_id"][start:]
+        self.change_sum += round_id * len(column) - int(column.sum())
+        column[:] = round_id
+
+    def copy_models(self, start: int) -> tuple[NDArray[np.void], NDArray[np.int64], NDArray[np.float64]]:
+        """Return the fields of `ModelRows` for the current models of the clients from `start` on."""
+        indexes = start + np.flatnonzero(self.columns["model"]["federation_id"][start:])
+        models = self.columns["model"][indexes]
+        weights = np.column_stack(
+            [self.columns["self_weight"][indexes], *(group["weights"][indexes] for group in self.groups)]
+        )
+        is_used = np.arange(weights.shape[1]) <= models["neighbor_count"][:, None]
+        return models, self.list_neighbor_ids(start, self.client_count)[0], weights[is_used]
+
     def recount_clients(self) -> None:
         """Derive the totals from rows that were written as bytes."""
         columns = self.columns

@@ -26,7 +26,7 @@ from fedkin.ledger.packing import (
 )
 from fedkin.protocol.messages import Replacement
 
-_FIRST_SEQUENCE_BOUNDARY = (1,)
+FIRST_SEQUENCE_BOUNDARY = (1,)
 _WRITABLE_FIELDS = [name for name in ClientRow.__struct_fields__[2:] if name != "max_late_sequence"]
 
 
@@ -54,7 +54,7 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     index: int
     stored_token_hash: str | None = None
     stored_restore_mark: RestoreMark | None = None
-    lower_boundaries: tuple[int, ...] = _FIRST_SEQUENCE_BOUNDARY
+    lower_boundaries: tuple[int, ...] = FIRST_SEQUENCE_BOUNDARY
     """`used_sequences` without its last element, which is the only one that a regular sync changes."""
     credential_time_ms: int = 0
     erased_time_ms: int = 0
@@ -143,7 +143,7 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     @used_sequences.setter
     def used_sequences(self, boundaries: tuple[int, ...]) -> None:
         *lower, stop = boundaries or (1, 1)
-        self.lower_boundaries = _FIRST_SEQUENCE_BOUNDARY if lower == [1] else tuple(lower)
+        self.lower_boundaries = FIRST_SEQUENCE_BOUNDARY if lower == [1] else tuple(lower)
         self._last_sequence = stop - 1
 
     @property

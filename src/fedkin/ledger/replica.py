@@ -10,6 +10,7 @@ from pathlib import Path
 import structlog
 
 from fedkin.ledger.database import Database, create_checkpoint
+from fedkin.ledger.database.clients import ClientCopy, copy_client
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
     SuspectedDamageError,
@@ -29,6 +30,8 @@ from fedkin.protocol.errors import UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
 _PAGE_SIZE = 1024
+_CLIENTS_PER_STEP = 512
+_MAX_COPY_PASS_COUNT = 4
 _REPAIR_POLL_INTERVAL_S = 1.0
 _OPEN_ATTEMPT_COUNT = 3
 
@@ -79,11 +82,10 @@ class Replica:
         if self.database.damage:
             raise self.database.damage
         async with self._checkpoint_lock:
-            self._unsynced.merge_later(self.machine.changes)
-            self.machine.changes = Changes()
+            clients = await self._copy_changed_clients()
             if self.state.cluster.position == self._checkpoint_position:
                 return True
-            checkpoint = create_checkpoint(self.state, self._unsynced)
+            checkpoint = create_checkpoint(self.state, self._unsynced, clients)
             attempt_horizon = self.state.cluster.attempt_horizon
             try:
                 await asyncio.to_thread(self.database.write_checkpoint, checkpoint)
@@ -95,6 +97,26 @@ class Replica:
             self._unsynced = Changes()
             self._checkpoint_position, self.synced_attempt_horizon = checkpoint.position, attempt_horizon
             return True
+
+    async def _copy_changed_clients(self) -> list[ClientCopy]:
+        """Move all changes to `_unsynced`, and return copies of its clients at the current position.
+
+        Records are applied between the steps of a pass, so the next pass copies their clients again.
+        """
+        copies: dict[tuple[int, int], ClientCopy] = {}
+        for pass_index in range(_MAX_COPY_PASS_COUNT):
+            self._unsynced.merge_later(later := self.machine.changes)
+            self.machine.changes = Changes()
+            clients = (later if pass_index else self._unsynced).list_clients(self.state)
+            is_last = len(clients) <= _CLIENTS_PER_STEP or pass_index == _MAX_COPY_PASS_COUNT - 1
+            for start in range(0, len(clients), _CLIENTS_PER_STEP):
+                for client in clients[start : start + _CLIENTS_PER_STEP]:
+                    copies[client.table.federation_id, client.index] = copy_client(client)
+                if not is_last:
+                    await asyncio.sleep(0)
+            if is_last:
+                break
+        return [copy for key, copy in copies.items() if key[0] in self.state.federations_by_id]
 
     async def sync_history(self) -> None:
         """Return once the database has all history up to the current position. Raises `UnavailableError`."""

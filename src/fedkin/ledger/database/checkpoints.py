@@ -50,7 +50,10 @@ class Checkpoint(NamedTuple):
     removed_audit_ids: list[int]
 
 
-def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
+def create_checkpoint(
+    state: LedgerState, changes: Changes, clients: list[ClientCopy] | None = None
+) -> Checkpoint:
+    """`clients` are current copies of the changed clients, if the caller has made them."""
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     counts = {name: each.table.upload_count for name, each in state.federations.items()}
     cluster = replace(state.cluster, stored_upload_counts=counts)
@@ -60,7 +63,7 @@ def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
         encode_row(ClusterRow(cluster, _count_clients(state), _sum_changes(state))),
         [(each.name, _encode_federation(each)) for each in federations],
         [(key, encode_row(audit_rows[key])) for key in changes.audit_entry_ids if key in audit_rows],
-        list(map(copy_client, changes.list_clients(state))),
+        list(map(copy_client, changes.list_clients(state))) if clients is None else clients,
         [each.definition for each in federations],
         state.cluster.deleted_federations.copy(),
         list(changes.imported_names),

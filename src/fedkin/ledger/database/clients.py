@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from fedkin.ledger.client_table import ROW_BYTES, ClientTable
+from fedkin.ledger.client_view import FIRST_SEQUENCE_BOUNDARY
 from fedkin.ledger.database.damage import InvalidRowError, add_checksum, decode_row, encode_row, verify_row
 from fedkin.ledger.database.tables import ROWS_PER_STATEMENT
 from fedkin.ledger.state import Client, Federation
@@ -70,6 +71,8 @@ def read_clients(reader: sqlite3.Connection, federations: Mapping[int, Federatio
             client, row, upload_ids, weights, profile = decoder.decode(verify_row("clients", data))
             if client.index != table.client_count:
                 raise InvalidRowError(f"a row of table clients is missing before index {client.index}")
+            if client.lower_boundaries == FIRST_SEQUENCE_BOUNDARY:  # All such clients share one tuple.
+                client.lower_boundaries = FIRST_SEQUENCE_BOUNDARY
             federation.attach_client(client)
             table.write_bytes(client.index, 0, row)
             table.write_neighbors(client.index, upload_ids, weights)

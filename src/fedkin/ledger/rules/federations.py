@@ -103,12 +103,11 @@ def apply_credentials(
     new_count = sum(change.expected_generation == 0 for change in record.changes)
     if record.max_client_count and len(federation.clients) + new_count > record.max_client_count:
         return Verdict.LIMIT_REACHED
+    first_new_index = len(federation.clients)
     time_ms, replaced_ids = federation.advance_credential_time(record.time_ms), set()
     for change in record.changes:
         if not (client := federation.clients.get(change.client_id)):
             client = federation.add_client(change.client_id)
-            if record.counter_floor:
-                lifecycle.raise_counters(state, changes, federation, client, record.counter_floor)
         if format_version >= 5 and client.token_hash != change.token_hash:
             client.retire_token()
             if format_version >= 7 and change.logged_time_ms is not None:
@@ -121,6 +120,8 @@ def apply_credentials(
             federation.lifecycle.overriding_client_ids.append(client.client_id)
         client.credential_generation += 1
         changes.mark_client_changed(federation, client, state.cluster.position)
+    if record.counter_floor:
+        lifecycle.raise_counters(state, changes, federation, record.counter_floor, first_new_index)
     overriding_ids = federation.lifecycle.overriding_client_ids
     overriding_ids[:] = [each for each in overriding_ids if each not in replaced_ids]
     changes.federation_names.add(federation.name)

@@ -1,8 +1,9 @@
 """The rules for a federation's phases, and for restores."""
 
+import numpy as np
 from msgspec.structs import replace
 
-from fedkin.ledger.outcomes import Changes, Outcome, Verdict
+from fedkin.ledger.outcomes import AppliedRound, Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record
 from fedkin.ledger.rules import chains, legacy_change_logs
@@ -113,11 +114,7 @@ def _update_restore_state(
     elif location := state.cluster.locations.get(federation.name):  # An earlier release handed it over.
         lifecycle.hand_over = lifecycle.hand_over or HandOver(location.cluster_id, 0)
     if lifecycle.phase == "suspended":  # Another copy may have served while this one waited.
-        for client in federation.clients_by_index:
-            mark = client.restore_mark
-            raise_counters(state, changes, federation, client, lifecycle.counter_floor)
-            if mark:
-                client.restore_mark = replace(mark, sequence_floor=lifecycle.counter_floor)
+        raise_counters(state, changes, federation, lifecycle.counter_floor, keeps_marks=True)
 
 
 def _end_import(state: LedgerState, changes: Changes, federation: Federation, record: PhaseRecord) -> bool:
@@ -128,8 +125,12 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
         return False
     if progress.is_copied and record.phase != "suspended":
         return False
-    for client in federation.clients_by_index:  # Release 0.2.0 checkpointed imported clients unchecked.
-        check_counters(version=client.version, credential_generation=client.credential_generation)
+    table = federation.table  # Release 0.2.0 checkpointed imported clients unchecked.
+    for get_extreme in (np.min, np.max):
+        check_counters(
+            version=int(get_extreme(table.get_versions(0), initial=0)),
+            credential_generation=int(get_extreme(table.columns["credential_generation"], initial=0)),
+        )
     progress.id_offsets, progress.lost_upload_ids = [], []
     state.cluster.abandoned_imports.pop(federation.name, None)
     lifecycle.round_offset = max(0, summary.round_id + 1 - state.cluster.position)
@@ -138,8 +139,7 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
     lifecycle.credential_time_ms = max(lifecycle.credential_time_ms, summary.credential_time_ms)
     if record.phase == "suspended":
         lifecycle.restore_point, lifecycle.backup_time_s = (summary.round_id, summary.time_s), summary.time_s
-        for client in federation.clients_by_index:
-            raise_counters(state, changes, federation, client, record.counter_floor)
+        raise_counters(state, changes, federation, record.counter_floor)
     return True
 
 
@@ -211,11 +211,10 @@ def _set_phase(state: LedgerState, changes: Changes, federation: Federation, pha
 
 def _restore_in_place(state: LedgerState, changes: Changes, federation: Federation, floor: int) -> None:
     """Treat the present state as a backup: clients may have seen a later one."""
-    times_s = (each.upload.received_at_s for each in federation.clients_by_index if each.upload)
-    round_id = federation.get_round_id(state.cluster.position)
-    federation.lifecycle.restore_point = (round_id, max(times_s, default=0.0))
-    for client in federation.clients_by_index:
-        raise_counters(state, changes, federation, client, floor)
+    uploads, round_id = federation.table.columns["upload"], federation.get_round_id(state.cluster.position)
+    times_s = uploads["received_at_s"][uploads["federation_id"] != 0]
+    federation.lifecycle.restore_point = (round_id, float(times_s.max()) if len(times_s) else 0.0)
+    raise_counters(state, changes, federation, floor)
 
 
 def record_closed_gap(client: Client, used_sequences: tuple[int, ...], sequence: int) -> None:
@@ -228,15 +227,32 @@ def record_closed_gap(client: Client, used_sequences: tuple[int, ...], sequence:
 
 
 def raise_counters(
-    state: LedgerState, changes: Changes, federation: Federation, client: Client, floor: int
+    state: LedgerState,
+    changes: Changes,
+    federation: Federation,
+    floor: int,
+    first_index: int = 0,
+    *,
+    keeps_marks: bool = False,
 ) -> None:
-    """Give the client's current model a version above any that it can have received after the backup."""
-    position = state.cluster.position
-    client.restore_mark = RestoreMark(client.highest_sequence, client.version, floor)
-    version = max(floor, client.version + 1)
-    if client.model:
-        client.model = replace(client.model, version=version, round_id=position)
-        changes.models.append(client.model)
-    else:
-        client.base_version = version
-    changes.mark_client_changed(federation, client, position)
+    """Give each client's current model a version above any that it can have received after the backup.
+
+    It changes the clients from `first_index` on. With `keeps_marks`, an existing mark gets only the floor.
+    """
+    table, position = federation.table, state.cluster.position
+    clients, rows = federation.clients_by_index[first_index:], table.columns[first_index:]
+    versions, has_model = table.get_versions(first_index), rows["model"]["federation_id"] != 0
+    sequences = np.where(rows["last_sequence"] > 0, rows["last_sequence"], rows["upload"]["sequence"])
+    for client, sequence, version in zip(clients, sequences.tolist(), versions.tolist(), strict=True):
+        mark = client.restore_mark if keeps_marks else None
+        client.restore_mark = (
+            replace(mark, sequence_floor=floor) if mark else RestoreMark(sequence, version, floor)
+        )
+        changes.clients[table.federation, client.index] = client
+    versions = np.maximum(floor, versions + 1)
+    rows["base_version"][~has_model] = versions[~has_model]
+    rows["model"]["version"][has_model], rows["model"]["round_id"][has_model] = versions[has_model], position
+    table.set_changed_round_ids(first_index, federation.get_round_id(position))
+    if has_model.any():
+        models = (bytearray(array.view(np.uint8).data) for array in table.copy_models(first_index))
+        changes.rounds.append(AppliedRound(bytearray(), bytearray(), *models))
