@@ -11,7 +11,7 @@ from fedkin.ledger.records import (
     get_start_position,
 )
 from fedkin.ledger.rules import lifecycle
-from fedkin.ledger.rules.round_kernel import find_neighbors
+from fedkin.ledger.rules.round_kernel import find_inputs
 from fedkin.ledger.state import Client, Federation, LedgerState
 
 
@@ -104,8 +104,4 @@ def _find_dependent_clients(federation: Federation, upload_ids: list[int]) -> li
 
 
 def _find_uses(federation: Federation, upload_ids: list[int]) -> list[tuple[int, int]]:
-    """The first input of a copied model can be another client's upload."""
-    sorted_ids, models = np.array(sorted(upload_ids), np.int64), federation.table.columns["model"]
-    indexes = np.flatnonzero(np.isin(models["own_upload_id"], sorted_ids) & (models["federation_id"] != 0))
-    first_uses = zip(models["own_upload_id"][indexes].tolist(), indexes.tolist(), strict=True)
-    return [*first_uses, *find_neighbors(federation.table.header_address, sorted_ids)]
+    return find_inputs(federation.table.header_address, np.array(sorted(upload_ids), np.int64))

@@ -74,6 +74,7 @@ _ROW_DTYPE = create_kernel_dtype(row_types.ROUND_ROW_DTYPE)
 _CLIENT_BYTES, _ROW_BYTES = _CLIENT_DTYPE.itemsize, _ROW_DTYPE.itemsize
 _NEIGHBOR_BYTES = ROUND_NEIGHBOR_DTYPE.itemsize
 _UPLOAD_OFFSET = _CLIENT_DTYPE.fields["upload"][1]  # type: ignore[index]
+_GROUP_BYTES = NEIGHBOR_GROUP_DTYPE.itemsize
 _FILTER_SIZE = 2**14
 _SKETCH_LIMIT = np.float32(2**51)
 
@@ -351,22 +352,30 @@ def _store_profile(table: Any, client: Any, client_index: Any, profile_address: 
 
 
 @compile_short_kernel
-def find_neighbors(header_address: int, sorted_ids: NDArray[np.int64]) -> list[tuple[int, int]]:
-    """Return the upload id and the client index for each use of one of `sorted_ids` in a current model."""
+def find_inputs(header_address: int, sorted_ids: NDArray[np.int64]) -> list[tuple[int, int]]:
+    """Return the upload id and the client index for each use of one of `sorted_ids` in a current model.
+
+    The first input counts too, since that of a copied model is another client's upload.
+    """
     table, uses = view_array(header_address, 1, TABLE_HEADER_DTYPE)[0], []
     clients = view_array(table["clients_address"], table["client_count"], _CLIENT_DTYPE)
     may_match = np.zeros(_FILTER_SIZE, np.bool_)
     for upload_id in sorted_ids:
         may_match[upload_id & (_FILTER_SIZE - 1)] = True
-    for group_index in range(table["group_count"]):
-        groups = view_array(table["group_addresses"][group_index], len(clients), NEIGHBOR_GROUP_DTYPE)
-        for client_index in range(len(clients)):
-            for index in range(GROUP_SIZE):
-                upload_id = groups[client_index]["upload_ids"][index]
-                if (
-                    may_match[upload_id & (_FILTER_SIZE - 1)]
-                    and group_index * GROUP_SIZE + index < clients[client_index]["model"]["neighbor_count"]
-                    and _search_sorted(sorted_ids, upload_id) >= 0
-                ):
+    for client_index in range(len(clients) if len(sorted_ids) else 0):
+        model = clients[client_index]["model"]
+        upload_id = model["own_upload_id"]
+        if (
+            may_match[upload_id & (_FILTER_SIZE - 1)]
+            and model["federation_id"]
+            and _search_sorted(sorted_ids, upload_id) >= 0
+        ):
+            uses.append((upload_id, client_index))
+        for group_index in range(table["group_count"]):
+            address = table["group_addresses"][group_index] + client_index * _GROUP_BYTES
+            upload_ids = view_array(address, GROUP_SIZE, np.int64)
+            for index in range(min(GROUP_SIZE, model["neighbor_count"] - group_index * GROUP_SIZE)):
+                upload_id = upload_ids[index]
+                if may_match[upload_id & (_FILTER_SIZE - 1)] and _search_sorted(sorted_ids, upload_id) >= 0:
                     uses.append((upload_id, client_index))
     return uses

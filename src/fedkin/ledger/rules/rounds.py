@@ -24,7 +24,7 @@ from fedkin.ledger.rules.round_kernel import (
     INVALID,
     VERDICT_MASK,
     apply_rows,
-    find_neighbors,
+    find_inputs,
 )
 from fedkin.ledger.sequences import add_sequence, contains_sequence, find_gap_start
 from fedkin.ledger.state import Client, LedgerState, create_state
@@ -181,7 +181,7 @@ def check_placements(state: LedgerState, placements: list[tuple[int, dict[int, i
 def compile_round_kernels() -> None:
     apply_round(create_state(1), Changes(), RoundRecord([], 0.0, b"", b"", b"", b""))
     table = ClientTable("", 1)
-    find_neighbors(table.header_address, np.zeros(0, np.int64))
+    find_inputs(table.header_address, np.zeros(0, np.int64))
 
 
 def _prepare_row(
