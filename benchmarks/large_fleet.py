@@ -18,6 +18,7 @@ import psutil
 from benchmarks.synthetic_fleet import PARAMETERS, add_clients, get_client_id
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 
 NODE_SCRIPT = """
 import asyncio, sys, time, uvloop
@@ -130,6 +131,17 @@ def run_syncs(cluster: LocalCluster, names: list[str], sync_count: int) -> None:
         list(executor.map(sync_client, range(len(names))))
 
 
+def measure_snapshot(cluster: LocalCluster, idle_s: float) -> None:
+    """The purge has trimmed the log, so an empty node needs a snapshot."""
+    cluster.wipe_node(2)
+    with report_phase(cluster, "node 2 installs a snapshot and begins its repair"):
+        cluster.start_node(2, wait=False)
+        wait_until(
+            lambda: "snapshot_installed" in cluster.get_log_path(2).read_text(), "it has one", TIMEOUT_S
+        )
+        time.sleep(idle_s)
+
+
 def measure_fleet(client_count: int, federation_count: int, idle_s: float) -> None:
     print(f"\n{client_count:,} clients in {federation_count:,} federations", flush=True)
     names, shares = (
@@ -174,10 +186,7 @@ def measure_fleet(client_count: int, federation_count: int, idle_s: float) -> No
             with report_phase(cluster, "expiry scan"):
                 cluster.admin.update_settings(names[0], {"upload_retention_s": 1})
                 time.sleep(idle_s)
-        cluster.wipe_node(2)
-        with report_phase(cluster, "node 2 is rebuilt from a snapshot"):
-            cluster.start_node(2, wait=False)
-            cluster.wait_until_ready([2], timeout_s=TIMEOUT_S)
+            measure_snapshot(cluster, idle_s)
 
 
 if __name__ == "__main__":

@@ -2,9 +2,11 @@
 
 from fedkin.attention.profiles import PROFILE_VERSION
 from fedkin.cluster.network.frames import PROTOCOL_VERSION
+from fedkin.ledger import row_types
 from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import IncarnationRecord, LevelRecord, ProgressRecord
+from fedkin.protocol.schema import compute_digest
 from fedkin.storage import segments
 from tests.ledger.records import LedgerDriver
 
@@ -41,6 +43,9 @@ def test_no_format_changes_without_a_level():
     """To change one of these, add a level, and make it a field of `Formats` that its writer reads."""
     assert (PROTOCOL_VERSION, PROFILE_VERSION, segments.FORMAT_VERSION) == (8, 5, 2)
     assert FORMATS_BY_LEVEL[1] == (7, 8)
+    # Checkpoints and log entries hold the bytes of these arrays.
+    dtypes = row_types.CLIENT_DTYPE, row_types.ROUND_ROW_DTYPE, row_types.ROUND_NEIGHBOR_DTYPE
+    assert compute_digest(repr([each.descr for each in dtypes]).encode())[:16] == "1dd223d4b4902952"
     for level in range(1, MAX_LEVEL):
         assert all(
             old < new for old, new in zip(FORMATS_BY_LEVEL[level], FORMATS_BY_LEVEL[level + 1], strict=True)

@@ -21,7 +21,8 @@ from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 READ_TIMEOUT_S = COMMIT_TIMEOUT_S
 """A read barrier passes through the log, so it must outlast the same elections as a commit."""
-_ENTRIES_PER_YIELD = 256
+_MAX_BUSY_S = 0.005
+"""A node that replays a backlog lets other tasks run after this time."""
 _MAX_QUEUE_DELAY_S = 0.2
 """Commits wait this long for an earlier entry, so that slow disks cost them one commit instead of two."""
 
@@ -121,7 +122,7 @@ class Ledger:
         return False
 
     async def _follow_log(self) -> None:
-        entry_count = 0
+        busy_s = 0.0
         while True:
             generation = self._get_generation()
             try:
@@ -130,8 +131,8 @@ class Ledger:
                         self._apply_entry(position, data)
                         if generation != self._get_generation():
                             break
-                        entry_count += 1
-                        if entry_count % _ENTRIES_PER_YIELD == 0:
+                        if (busy_s := busy_s + time.monotonic() - self.applied_at) > _MAX_BUSY_S:
+                            busy_s = 0.0
                             await asyncio.sleep(0)
             except LogTrimmedError:
                 _logger.info("log_trimmed", applied_position=self._replica.state.cluster.position)
