@@ -16,7 +16,12 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 NODE_COMMAND = create_patched_command(
     "import fedkin.server.sync.distribution as module\n"
     "module.get_hedge_delay_s = lambda _: 60\n"
-    "module.Links.list_timely_nodes = lambda _, nodes, quorum_size: nodes"
+    "module.Links.list_timely_nodes = lambda _, nodes, quorum_size: nodes\n"
+    # Node 2 decodes and blends everything while it can, so that its faults always matter.
+    "from fedkin.server.stand_ins import blender, stand_ins\n"
+    "blender.assign_buckets = stand_ins.assign_buckets = (\n"
+    "    lambda grid, index, nodes: (2 if 2 in nodes else min(nodes),) * 256\n"
+    ")"
 )
 
 
