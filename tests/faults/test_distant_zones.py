@@ -1,12 +1,15 @@
 """Zones that fail, and zones with a real packet delay between them."""
 
+import contextlib
 import itertools
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 
 from faults.history import FaultEvent, load_history
@@ -17,6 +20,7 @@ from faults.schedule import ZONE_FAILURE, generate_episodes
 from faults.suite import ISOLATION_COMMAND
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_faults import kill_nodes
+from fedkin.testing.node_process import wait_until
 from tests.faults.test_fault_suite import SETTINGS
 from tests.http.raw_client import read_metrics
 from tests.server.test_grid import Fleet, sum_metric
@@ -46,6 +50,14 @@ def test_distant_zone_is_measured_and_is_not_slow():
     )
 
 
+def read_election_timeout_ms(cluster, previous_pid):
+    with contextlib.suppress(psutil.Error):
+        if (pid := cluster.get_etcd_pid(0)) not in (None, previous_pid):
+            flags = dict(each.partition("=")[::2] for each in psutil.Process(pid).cmdline())
+            return int(flags.get("--election-timeout", 0))
+    return 0
+
+
 def check_distant_zone():
     with LocalCluster(zones=list("abc"), node_command=LAUNCHER) as cluster:
         network = Network(cluster.configs[0].members)
@@ -60,6 +72,8 @@ def check_distant_zone():
             assert sum_metric(cluster, "fedkin_node_slow", [2]) == 0
             fleet.wait_until_all_nodes_hold_all()
             fleet.audit_models()
+            os.kill(etcd_pid := cluster.get_etcd_pid(0), signal.SIGKILL)
+            assert wait_until(lambda: read_election_timeout_ms(cluster, etcd_pid), "etcd restarts") >= 700
 
 
 if __name__ == "__main__":

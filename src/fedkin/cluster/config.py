@@ -77,8 +77,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     max_admitted_bytes: Annotated[int, msgspec.Meta(ge=2**20, le=_MAX_BYTES)] = 2**30
     """Limit of the bodies and responses of the HTTP requests in progress."""
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
-    """Time without a heartbeat after which etcd elects a new leader. Keep it above 10 round-trip times
-    and 3 disk syncs. All timeouts towards etcd scale with it."""
+    """Time without a heartbeat after which etcd elects a new leader. Keep it above 3 disk syncs. All
+    timeouts towards etcd scale with it. With zones, etcd gets at least 10 measured round trips, up to 1 s."""
     etcd_quota_bytes: Annotated[int, msgspec.Meta(ge=2**20, le=_MAX_BYTES)] = 8 * 2**30
     """Size of etcd's database at which it refuses appends until the log is trimmed."""
 

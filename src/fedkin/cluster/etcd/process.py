@@ -135,6 +135,7 @@ async def start_etcd(
     *,
     is_new_cluster: bool,
     history_id: str = "",
+    min_election_timeout_ms: int = 0,
 ) -> EtcdProcess:
     """Start the local member. etcd reads `peer_urls` (by member name) and `history_id` only without data."""
     member, scheme = config.member, config.etcd_url_scheme
@@ -150,8 +151,9 @@ async def start_etcd(
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         # Members with different tokens reject each other's messages.
         "initial-cluster-token": config.cluster_id + history_id,
+        # Members can have different minimums, so each leader must keep the shortest timeout's heartbeats.
         "heartbeat-interval": config.election_timeout_ms // 5,
-        "election-timeout": config.election_timeout_ms,
+        "election-timeout": max(config.election_timeout_ms, min_election_timeout_ms),
         "pre-vote": "true",
         # The check refuses to add a learner while any voter is down. membership_replacement keeps the quorum.
         "strict-reconfig-check": "false",

@@ -34,6 +34,7 @@ from fedkin.cluster.membership.replacement import Learner, MemberReplacement, ge
 from fedkin.cluster.membership.start_order import StartOrder
 from fedkin.cluster.membership.witness import DiskWitness, log_rejoin
 from fedkin.cluster.network.peers import GenerationPeers
+from fedkin.cluster.network.round_trips import get_min_election_timeout_ms
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.protocol.errors import ConfigurationError
 
@@ -53,6 +54,7 @@ class EtcdSupervisor:
         self.connections = connect_to_members(config)
         self._is_voter = False
         self._config = config
+        self._peers = peers
         self._state_file = state_file
         self._state = state_file.state
         self._witness = witness
@@ -194,6 +196,7 @@ class EtcdSupervisor:
             peer_urls,
             is_new_cluster=self._state.phase == "bootstrap",
             history_id=self._state.history.id,
+            min_election_timeout_ms=get_min_election_timeout_ms(self._peers.all_peers.round_trips_s),
         )
         self._snapshot_relay.process = process
         try:

@@ -10,6 +10,10 @@ FRAME_ROUND_TRIP_COUNT = 5
 SAMPLE_COUNT = 32
 _MIN_LEADER_GAIN_S = 0.01
 """A transfer of the leadership must save a commit this much, which is above the noise of the samples."""
+_ELECTION_ROUND_TRIP_COUNT = 10
+"""etcd's advice, which leaves room for retransmissions."""
+_MAX_ELECTION_ROUND_TRIP_S = 0.1
+"""The longest supported one. A starting node has few samples, and a busy peer can inflate them."""
 
 
 class RoundTrips:
@@ -24,6 +28,10 @@ class RoundTrips:
     def add_sample(self, node: int, round_trip_s: float) -> None:
         self._samples_s[self._zone_by_node[node]].append(round_trip_s)
         self.by_node_s = tuple(min(self._samples_s[zone], default=0.0) for zone in self._zone_by_node)
+
+
+def get_min_election_timeout_ms(round_trips_s: Sequence[float]) -> int:
+    return round(1000 * _ELECTION_ROUND_TRIP_COUNT * min(max(round_trips_s), _MAX_ELECTION_ROUND_TRIP_S))
 
 
 def find_central_nodes(

@@ -37,8 +37,11 @@ _BLENDS = Counter(
 )
 
 
-class _SliceBlend:
-    """One slice of several models, whose parts different nodes blend."""
+class SliceBlend:
+    """One slice of several models, whose parts different nodes blend.
+
+    `own_payloads` has the round's uploads by attempt id. `on_reply` runs on the event loop.
+    """
 
     def __init__(
         self,
@@ -90,7 +93,7 @@ class _SliceBlend:
 
 
 class _Task(NamedTuple):
-    blend: _SliceBlend
+    blend: SliceBlend
     part: Part
     bucket: int
 
@@ -103,7 +106,7 @@ class StandIns:
         self._cache_bytes = cache_bytes
         self._max_bytes = _MIN_CACHE_BYTES
         self._loop = asyncio.get_running_loop()
-        self._blends: asyncio.Queue[_SliceBlend] = asyncio.Queue()
+        self._blends: asyncio.Queue[SliceBlend] = asyncio.Queue()
         self._caches = (
             SliceDecoder(context, reader, lambda: self._max_bytes).cache,
             PartBlender(context, reader, lambda: self._max_bytes).cache,
@@ -113,22 +116,12 @@ class StandIns:
     def size_bytes(self) -> int:
         return sum(cache.size_bytes for cache in self._caches)
 
-    def start_blend(
-        self,
-        configuration: Configuration,
-        slice_index: int,
-        runtime: FederationRuntime,
-        rows: BlendRows,
-        own_payloads: Mapping[bytes, Bytes],
-        on_reply: Callable[[BlendReply | None], None],
-    ) -> None:
-        """Any thread may call this, and `on_reply` runs on the event loop.
+    def start_blend(self, blend: SliceBlend) -> None:
+        """Any thread may call this.
 
-        `own_payloads` has the round's uploads by attempt id. A round has one request for each slice and
-        federation at a time, which bounds the queue.
+        A round has one request for each slice and federation at a time, which bounds the queue.
         """
-        _BLENDS.inc(len(rows.input_counts))
-        blend = _SliceBlend(configuration, slice_index, runtime, rows, own_payloads, on_reply)
+        _BLENDS.inc(len(blend.reply.slices))
         self._loop.call_soon_threadsafe(self._blends.put_nowait, blend)
 
     async def run(self) -> None:

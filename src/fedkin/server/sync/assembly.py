@@ -20,6 +20,7 @@ from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.holder.codec import get_slice_size
 from fedkin.server.holder.frames import BlendReply, BlendRequest, BlendRows, InputState, allocate_outputs
 from fedkin.server.holder.reader import UploadLostError
+from fedkin.server.stand_ins.stand_ins import SliceBlend
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import SHARED_QUEUE_KEY, Call, Links
@@ -270,7 +271,7 @@ class Assembly:
             on_reply = functools.partial(self._record_stand_in_reply, each, first_row, arrays)
             each.stand_in_call_count += 1
             self._links.stand_ins.start_blend(
-                self._configuration, each.index, rows[0].runtime, arrays, payloads, on_reply
+                SliceBlend(self._configuration, each.index, rows[0].runtime, arrays, payloads, on_reply)
             )
             first_row += len(rows)
 
