@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hmac
 import math
 import random
@@ -9,6 +10,7 @@ import time
 from collections import defaultdict
 
 import structlog
+from prometheus_client import Counter
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.sequences import contains_sequence
@@ -102,7 +104,9 @@ class Application:
                 self._dashboard,
             ]
         )
-        self._requests: set[asyncio.Task[None]] = set()
+        self._requests: dict[Connection, asyncio.Task[None]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._may_redirect = True
         self._is_stopping = False
         self._generator = random.Random()
         self._pause_schedule = RetrySchedule()
@@ -119,14 +123,13 @@ class Application:
         for timeout_s in (DRAIN_BODY_TIMEOUT_S, REFUSAL_TIMEOUT_S):
             deadline = time.monotonic() + timeout_s
             while self._requests and (remaining_s := deadline - time.monotonic()) > 0:
-                await asyncio.wait(self._requests, timeout=remaining_s)
+                await asyncio.wait(self._requests.values(), timeout=remaining_s)
             self.admission.abort_uploads()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._guard.audit_writer.flush_entries(), FAILURE_TIMEOUT_S)
 
     def _start_request(self, connection: Connection, head: bytes) -> None:
-        self._requests.add(task := asyncio.create_task(self._serve_request(connection, head)))
-        task.add_done_callback(self._requests.discard)
+        self._requests[connection] = self._loop.create_task(self._serve_request(connection, head))
 
     async def _serve_request(self, connection: Connection, head: bytes) -> None:
         request = Request(connection, self.admission, self._config.client_timeout_s)
@@ -136,6 +139,7 @@ class Application:
             response = await self._dispatch(request, head)
             await request.send_response(response, self._is_stopping or tokenless.is_excess(request))
         finally:
+            del self._requests[connection]
             tokenless.remove_request(request)
             request.release()
             if not connection.is_answered:  # Otherwise it would wait for a command forever.
@@ -169,7 +173,7 @@ class Application:
             # A write may have failed after its commit, so the client must retry and not drop it.
             error_type = FedkinError if request.method in ("GET", "HEAD") else OutcomeUnknownError
             return self._report_error(request, operation, error_type("internal error; see the node's log"))
-        metrics.REQUESTS.labels(operation).inc()
+        _get_request_counter(operation).inc()
         return response
 
     async def _authorize(self, request: Request) -> None:
@@ -177,7 +181,7 @@ class Application:
         token, is_serving = request.token, self._node.is_serving
         if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
             raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
-        if request.has_preference("redirect") and (request.method == "PUT" or not is_serving):
+        if request.has_preference("redirect") and ((request.method == "PUT" and self._may_redirect) or not is_serving):
             self._redirect_if_busy(request)
         if not is_serving and request.has_preference("failover"):
             raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
@@ -220,6 +224,8 @@ class Application:
             delay_s = self.admission.get_queue_delay_s("upload") + loop_delay_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
             self._client_routes.handle_tick()
+            own_delay_s = self._node.get_queue_delays_s().get(self._config.node_index, math.inf)
+            self._may_redirect = own_delay_s >= MIN_EXCESS_DELAY_S
             for federation, count in self._handshakes.exchange_counts(self._has_idle_peer()).items():
                 self._node.usage.record_refusals(federation.name, count)
 
@@ -280,6 +286,11 @@ class Application:
     def _is_read_stalled(self) -> bool:
         context = self._node.context
         return bool(context.incarnation) and context.ledger.get_read_stall_duration_s() > FAILURE_TIMEOUT_S
+
+
+@functools.cache
+def _get_request_counter(operation: str) -> Counter:
+    return metrics.REQUESTS.labels(operation)
 
 
 def _create_error_response(error: FedkinError, retry_after_s: float) -> Response:

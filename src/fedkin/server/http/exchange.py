@@ -35,7 +35,7 @@ MAX_HEAD_LINES = 200
 JSON_TYPE = "application/json"
 SAFETENSORS_TYPE = "application/octet-stream"
 
-_INTEGER_PATTERN = re.compile(r"[0-9]{1,19}")
+_IGNORE_UPGRADE = contextlib.suppress(httptools.HttpParserUpgrade)
 _Message = TypeVar("_Message")
 
 
@@ -99,7 +99,7 @@ class Request:
             SimpleNamespace(on_url=targets.append, on_header=self._add_header)
         )
         try:
-            with contextlib.suppress(httptools.HttpParserUpgrade):  # A server may ignore `Upgrade`.
+            with _IGNORE_UPGRADE:
                 parser.feed_data(head)
             url = httptools.parse_url(b"".join(targets))
         except httptools.HttpParserError as error:
@@ -149,7 +149,7 @@ class Request:
         return self._connection.get_receive_age_s()
 
     def has_preference(self, name: str) -> bool:
-        return name in re.split(r"[\s,;]+", self.headers.get("prefer", "").lower())
+        return name in _split_preferences(self.headers.get("prefer", ""))
 
     def get_name(self, name: str) -> str:
         validate_name(name, self.parameters[name])
@@ -162,7 +162,7 @@ class Request:
         text = (self.headers if name.startswith("fedkin-") else self.parameters).get(name)
         if text is None:
             return default
-        if not _INTEGER_PATTERN.fullmatch(text) or not minimum <= int(text) <= maximum:
+        if not (len(text) <= 19 and text.isascii() and text.isdigit() and minimum <= int(text) <= maximum):
             raise InvalidRequestError(
                 f"{name} {text[:80]!r} is invalid: expected an integer from {minimum} to {maximum}"
             )
@@ -276,6 +276,11 @@ class Request:
         if self._reservation is not None:
             self._admission.release(self._reservation)
             self._reservation = None
+
+
+@functools.lru_cache(maxsize=16)
+def _split_preferences(value: str) -> list[str]:
+    return re.split(r"[\s,;]+", value.lower())
 
 
 @functools.lru_cache(maxsize=16)

@@ -97,7 +97,7 @@ class IoThread(asyncio.Protocol):
         return result
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Connection:
     """A connection, from the head of a request until `send_response`."""
 

@@ -1,5 +1,6 @@
 """The route table. It drives both dispatch and the OpenAPI document, so the two cannot disagree."""
 
+import functools
 import re
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
@@ -109,10 +110,15 @@ class Router:
         )
 
 
+@functools.lru_cache(maxsize=16)
+def _split_query(query_string: str) -> list[tuple[str, str]]:
+    return parse_qsl(query_string, keep_blank_values=True)
+
+
 def _parse_query(route: Route, request: Request) -> dict[str, str]:
     """Reject unknown and repeated parameters, since ignoring a mistyped one would change the answer."""
     parameters: dict[str, str] = {}
-    for name, value in parse_qsl(request.query_string, keep_blank_values=True):
+    for name, value in _split_query(request.query_string):
         if name not in route.query or name in parameters:
             raise InvalidRequestError(
                 f"query parameter {name[:80]!r} is unknown or repeated; this route takes {list(route.query)}"

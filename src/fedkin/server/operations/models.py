@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import structlog
@@ -48,8 +47,7 @@ class CloudModel(NamedTuple):
         return ModelReply(ModelEnvelope(self.info, is_stale, receipt), self.payload, self.schema)
 
 
-@dataclass(frozen=True)
-class ModelReply:
+class ModelReply(NamedTuple):
     envelope: ModelEnvelope
     payload: Bytes
     schema: Schema

@@ -153,10 +153,12 @@ class SyncService:
             pending = PendingUpload(
                 runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
             )
-            outcome = await self._coordinator.commit_upload(pending)
+            self._coordinator.submit_upload(pending)
+            outcome = await pending.result
             if outcome.verdict is Verdict.NOT_DURABLE:  # A resize has advanced, or a holder has a new disk.
                 pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at)
-                outcome = await self._coordinator.commit_upload(pending)
+                self._coordinator.submit_upload(pending)
+            outcome = await pending.result
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
                 info = pending.draft.plan.describe_model(upload, outcome.model)

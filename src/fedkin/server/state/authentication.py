@@ -2,7 +2,9 @@
 
 import hmac
 import time
-from dataclasses import dataclass, replace
+
+from msgspec import Struct
+from msgspec.structs import replace
 
 from fedkin.ledger.state import Client
 from fedkin.protocol.errors import (
@@ -22,8 +24,7 @@ from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.state.phases import check_active, check_not_moved, check_not_restoring, get_time_ms
 
 
-@dataclass(frozen=True)
-class Caller:
+class Caller(Struct, frozen=True):
     """An authenticated request for one client's resources."""
 
     federation: str

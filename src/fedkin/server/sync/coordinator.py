@@ -77,13 +77,11 @@ class Coordinator:
                     await self._collect_rows(task)
 
     def submit_upload(self, upload: PendingUpload) -> None:
-        """Put `upload` into the next round. `upload.result` gets its outcome or error by its deadline."""
-        self._deadlines.add_upload(upload)
+        """Put `upload` into the next round. `upload.result` gets its outcome or error by its deadline.
 
-    async def commit_upload(self, upload: PendingUpload) -> Outcome:
-        """The upload continues if the caller is cancelled."""
-        self.submit_upload(upload)
-        return await asyncio.shield(upload.result)
+        Cancelling that future drops the upload, unless it was sent to the ledger.
+        """
+        self._deadlines.add_upload(upload)
 
     async def blend_model(
         self, runtime: FederationRuntime, plan: BlendPlan, draft: ModelDraft | None = None
