@@ -181,7 +181,9 @@ class Application:
         token, is_serving = request.token, self._node.is_serving
         if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
             raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
-        if request.has_preference("redirect") and ((request.method == "PUT" and self._may_redirect) or not is_serving):
+        if request.has_preference("redirect") and (
+            (request.method == "PUT" and self._may_redirect) or not is_serving
+        ):
             self._redirect_if_busy(request)
         if not is_serving and request.has_preference("failover"):
             raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")

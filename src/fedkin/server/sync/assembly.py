@@ -14,9 +14,10 @@ import numpy as np
 from prometheus_client import Counter
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
+from fedkin.compiled.digests import compute_digests
 from fedkin.compiled.memory import Integers, copy_ranges, get_address, get_row_addresses
 from fedkin.protocol.errors import FedkinError, UnavailableError
-from fedkin.protocol.schema import Bytes, compute_digest
+from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import get_slice_size
 from fedkin.server.holder.frames import BlendReply, BlendRequest, BlendRows, InputState, allocate_outputs
 from fedkin.server.holder.reader import UploadLostError
@@ -132,13 +133,14 @@ class Assembly:
         """End the blend. Return each row's model or error, except for the open rows of a shared assembly."""
         with self._lock:
             self.is_finished = True
-        models: list[tuple[BlendRow, ModelBytes | FedkinError]] = []
+        complete_rows, payloads = [], []
+        errors: list[tuple[BlendRow, FedkinError]] = []
         sources = zip(*(each.addresses for each in self._slices), strict=True)
         for row, size_bytes, payload, start, addresses in zip(
             self.rows, self._sizes, self._payloads, self._payload_addresses.tolist(), sources, strict=True
         ):
             if not all(addresses):
-                models += [] if self.is_shared else [(row, self._explain_failure(row))]
+                errors += [] if self.is_shared else [(row, self._explain_failure(row))]
                 continue
             size = len(payload) // len(addresses)
             if addresses != tuple(range(start, start + len(payload), size)):
@@ -146,9 +148,12 @@ class Assembly:
                 payload = np.empty_like(payload)
                 targets = get_row_addresses(payload.reshape(-1, size))
                 copy_ranges(targets, np.array(addresses), np.array([size] * len(addresses)))
-            payload = payload[:size_bytes]
-            models.append((row, ModelBytes(payload, compute_digest(payload))))
-        return models
+            complete_rows.append(row)
+            payloads.append(payload[:size_bytes])
+        return [
+            *zip(complete_rows, map(ModelBytes, payloads, compute_digests(payloads)), strict=True),
+            *errors,
+        ]
 
     def split_open_rows(self) -> list["Assembly"]:
         """Call it after `join_slices`."""

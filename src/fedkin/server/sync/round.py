@@ -12,11 +12,11 @@ from prometheus_client import Summary
 from fedkin.attention import Sketch
 from fedkin.attention.inspection import inspect_payloads
 from fedkin.attention.traits import TRAITS_DTYPE, Traits
+from fedkin.compiled.digests import compute_digests
 from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.protocol.errors import FedkinError, UploadRefusedError
-from fedkin.protocol.schema import compute_digest
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import get_client
 from fedkin.server.state.context import NodeContext
@@ -109,8 +109,10 @@ def _inspect_uploads(context: NodeContext, uploads: list[PendingUpload]) -> dict
         elif contains_sequence(client.used_sequences, upload.sequence):
             upload.rejection = Outcome(Verdict.DUPLICATE)
         else:
-            features[upload], upload.digest = (result, traits[row : row + 1]), compute_digest(upload.payload)
+            features[upload] = result, traits[row : row + 1]
             upload.own_input = create_attempt_id(position, upload.shape_index), 0, client.index
+    for upload, digest in zip(features, compute_digests([each.payload for each in features]), strict=True):
+        upload.digest = digest
     return features
 
 
