@@ -185,11 +185,16 @@ class LoadGenerator:
         return model
 
     def _choose_sequence(self, operation: Operation) -> int:
-        """Sequences are Unix microseconds, so that a later run needs no state from an earlier one."""
-        previous = self._sequences.get(operation.client_index, 0)
+        """A client's first sequence is in Unix microseconds, so that a run needs no state of an earlier one.
+
+        The later ones are consecutive, like those of the library.
+        """
+        index = operation.client_index
         if operation.kind != "retry":
-            self._sequences[operation.client_index] = max(previous + 1, time.time_ns() // 1000)
-        return self._sequences[operation.client_index]
+            model = self.received_models.get(get_client_id(index))
+            previous = self._sequences.get(index) or (model and model.lineage and model.lineage[0].sequence)
+            self._sequences[index] = previous + 1 if previous else time.time_ns() // 1000
+        return self._sequences[index]
 
     async def _send_request(
         self, transport: Transport, client_id: str, request: Request, sample: Sample
