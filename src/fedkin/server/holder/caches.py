@@ -5,7 +5,9 @@ and later attempts that can still commit. The others stay for retries until the 
 """
 
 import asyncio
+import collections
 import itertools
+import math
 import resource
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -19,11 +21,12 @@ from fedkin.attention.blend import create_blend_program
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S
 from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.placement.grid import Grid
 from fedkin.ledger.placement.keys import create_keys, get_attempt_ids, get_tags
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE
 from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.cache import SliceCache
-from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.holder.codec import FragmentCodec, get_slice_size
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, Uploads
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
@@ -64,11 +67,13 @@ class SliceCaches:
         self._context = context
         self._formats = WeakKeyDictionary[FederationRuntime, dict[tuple[int, ...], SliceFormat]]()
         self._target_bytes = self.max_bytes
-        self._deleted_count = self._scanned_put_count = 0
+        self._scanned_put_count = 0
         self._erasure_count, self._erased_at, self._purged_position = 0, 0, 0
         """`_erased_at` is that of a pending purge. Displaced slices before `_purged_position` are evicted."""
-        self._owners: set[tuple[int, int]] = set()
-        """The federation id and the layout tag of everything that the cache may hold."""
+        self._owner_key: object = None
+        """It changes when a federation or a layout ends."""
+        self._upload_key: object = None
+        """It changes with the latest uploads, so that idle federations need no pass."""
 
     @property
     def size_bytes(self) -> int:
@@ -130,23 +135,25 @@ class SliceCaches:
 
     def update_target(self) -> bool:
         """Derive the target size from the latest uploads. Return whether slices must leave in any case."""
-        latest_bytes, max_slice_size, owners = 0, 0, set()
-        for configuration in self.list_configurations():
-            for runtime in list(self._context.registry.runtimes.values()):
-                if runtime.latest_count:
-                    size = self.get_format(runtime, configuration, runtime.shapes.newest_index).slice_size
-                    latest_bytes += runtime.latest_count * size
-                    max_slice_size = max(max_slice_size, size)
-                    owners.add((runtime.federation_id, configuration.layout_tag))
+        cluster, configurations = self._context.state.cluster, self.list_configurations()
+        owner_key = len(cluster.deleted_federations), [each.layout_tag for each in configurations]
+        has_ended, self._owner_key = owner_key != self._owner_key, owner_key
+        if has_ended or (cluster.last_upload_id, cluster.erasure_count) != self._upload_key:
+            self._upload_key = cluster.last_upload_id, cluster.erasure_count
+            self._compute_target([each.grid for each in configurations])
+        return self._follow_erasures() or has_ended
+
+    def _compute_target(self, grids: list[Grid]) -> None:
+        counts = collections.Counter[int]()
+        for runtime in list(self._context.registry.runtimes.values()):
+            counts[runtime.schema.size_bytes] += runtime.latest_count
+        slices = [(get_slice_size(grid, size), count) for grid in grids for size, count in (+counts).items()]
+        latest_bytes, max_slice_size = sum(map(math.prod, slices)), max(slices, default=(0,))[0]
         spare_bytes = max(int(_SPARE_FRACTION * latest_bytes), MAX_ROUND_ROWS * max_slice_size)
         # A full cache also evicts live slices, so the others must leave before it is full.
         self._target_bytes = min(latest_bytes + spare_bytes, (latest_bytes + self.max_bytes) // 2)
         self._target_bytes = min(self._target_bytes, int((1 - _EVICTED_FRACTION) * self.max_bytes))
         self.shortfall_bytes = max(0, latest_bytes - self.max_bytes)
-        deleted_count = len(self._context.state.cluster.deleted_federations)
-        has_ended = not self._owners <= owners or deleted_count != self._deleted_count
-        self._owners, self._deleted_count = owners, deleted_count
-        return self._follow_erasures() or has_ended
 
     def evict_displaced_slices(self) -> None:
         """Evict the slices of unknown federations and layouts, and displaced ones above the target."""
