@@ -223,7 +223,8 @@ def test_slow_client_delays_nobody(cluster, create_federation):
 def test_memory_and_disk_level_off_over_hundreds_of_rounds(create_federation):
     payload_bytes = 10 * 4 * PARAMETER_COUNT
     generator = np.random.default_rng(0)
-    with LocalCluster(1, node_settings={"client_rate_per_s": 10_000}) as cluster:
+    # The first backup allocates its buffers after 20 s, in either part of the test.
+    with LocalCluster(1, node_settings={"client_rate_per_s": 10_000}, archive=None) as cluster:
         federation = create_federation(cluster, {"w": np.zeros(payload_bytes // 4, np.float32)})
         cluster.admin.update_settings(federation.name, {"upload_retention_s": 0, "history_retention_s": 0})
         clients = [federation.create_client(client_id) for client_id in CLIENT_IDS[:4]]

@@ -108,7 +108,8 @@ def start_nodes(cluster, nodes):
 
 @pytest.fixture(scope="module")
 def cluster():
-    with LocalCluster(7, node_command=NODE_COMMAND) as cluster:
+    """A backup would read from peers too."""
+    with LocalCluster(7, node_command=NODE_COMMAND, archive=None) as cluster:
         yield cluster
 
 

@@ -105,7 +105,6 @@ class Application:
             ]
         )
         self._requests: dict[Connection, asyncio.Task[None]] = {}
-        self._loop = asyncio.get_running_loop()
         self._may_redirect = True
         self._is_stopping = False
         self._generator = random.Random()
@@ -129,7 +128,7 @@ class Application:
             await asyncio.wait_for(self._guard.audit_writer.flush_entries(), FAILURE_TIMEOUT_S)
 
     def _start_request(self, connection: Connection, head: bytes) -> None:
-        self._requests[connection] = self._loop.create_task(self._serve_request(connection, head))
+        self._requests[connection] = asyncio.create_task(self._serve_request(connection, head))
 
     async def _serve_request(self, connection: Connection, head: bytes) -> None:
         request = Request(connection, self.admission, self._config.client_timeout_s)

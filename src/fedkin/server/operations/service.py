@@ -153,8 +153,7 @@ class SyncService:
             pending = PendingUpload(
                 runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
             )
-            self._coordinator.submit_upload(pending)
-            outcome = await pending.result
+            outcome = await self._coordinator.commit_upload(pending)
             if outcome.verdict is Verdict.NOT_DURABLE:  # A resize has advanced, or a holder has a new disk.
                 pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at)
                 self._coordinator.submit_upload(pending)

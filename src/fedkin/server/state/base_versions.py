@@ -3,8 +3,9 @@
 A client that states no base version is taken to have the last model that it has read.
 """
 
-import dataclasses
 import time
+
+from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ModelReadRecord
@@ -38,7 +39,7 @@ async def check_base_version(
         except UnavailableError as error:
             is_saved = contains_sequence(client.used_sequences, sequence)
             raise (OutcomeUnknownError if is_saved else UploadRefusedError)(str(error)) from error
-        caller = dataclasses.replace(caller, waited_s=caller.waited_s + time.monotonic() - started_at)
+        caller = replace(caller, waited_s=caller.waited_s + time.monotonic() - started_at)
         runtime, client = get_client(context, caller)
     base_version = _get_base_version(client, stated_version)
     if not contains_sequence(client.used_sequences, sequence):
@@ -49,7 +50,7 @@ async def check_base_version(
             )
         if client.is_fenced or _is_held(runtime.federation, client, context.state.cluster.clock_s):
             raise OverloadedError(f"federation {caller.federation!r} is being rolled back")
-    return dataclasses.replace(caller, base_version=base_version)
+    return replace(caller, base_version=base_version)
 
 
 async def record_model_read(context: NodeContext, caller: Caller, client: Client, version: int) -> None:

@@ -76,12 +76,13 @@ class Coordinator:
                 elif not self._queue.has_rows(includes_uploads=True):
                     await self._collect_rows(task)
 
-    def submit_upload(self, upload: PendingUpload) -> None:
-        """Put `upload` into the next round. `upload.result` gets its outcome or error by its deadline.
+    def commit_upload(self, upload: PendingUpload) -> asyncio.Future[Outcome]:
+        """Put `upload` into the next round. The result gets its outcome or error by its deadline.
 
-        Cancelling that future drops the upload, unless it was sent to the ledger.
+        Cancelling it drops the upload, unless that was sent to the ledger.
         """
         self._deadlines.add_upload(upload)
+        return upload.result
 
     async def blend_model(
         self, runtime: FederationRuntime, plan: BlendPlan, draft: ModelDraft | None = None
