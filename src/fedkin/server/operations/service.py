@@ -150,14 +150,10 @@ class SyncService:
             runtime, client = get_client(self._context, caller)
         if not contains_sequence(client.used_sequences, sequence):
             max_ordinal = self._storage.get_max_ordinal(runtime)
-            pending = PendingUpload(
-                runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
-            )
-            outcome = await self._coordinator.commit_upload(pending)
+            fields = runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
+            outcome = await self._coordinator.commit_upload(pending := PendingUpload(*fields))
             if outcome.verdict is Verdict.NOT_DURABLE:  # A resize has advanced, or a holder has a new disk.
-                pending = PendingUpload(runtime, caller, sequence, payload, should_blend, arrived_at)
-                self._coordinator.submit_upload(pending)
-            outcome = await pending.result
+                outcome = await self._coordinator.commit_upload(pending := PendingUpload(*fields))
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
                 info = pending.draft.plan.describe_model(upload, outcome.model)

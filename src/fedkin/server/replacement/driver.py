@@ -42,10 +42,14 @@ class RollbackDriver:
             while True:
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 drivers = {name: task for name, task in drivers.items() if not task.done()}
-                for name, runtime in self._context.registry.runtimes.items():
-                    job = runtime.federation.lifecycle.pending_rollback
-                    if job and name not in drivers and self._should_drive(runtime, job):
-                        drivers[name] = tasks.create_task(self._complete_rollback(runtime, job))
+                # A loop variable would keep a deleted federation in memory.
+                drivers |= {
+                    name: tasks.create_task(self._complete_rollback(runtime, job))
+                    for name, runtime in self._context.registry.runtimes.items()
+                    if (job := runtime.federation.lifecycle.pending_rollback)
+                    and name not in drivers
+                    and self._should_drive(runtime, job)
+                }
 
     def _should_drive(self, runtime: FederationRuntime, job: RollbackJob) -> bool:
         context, federation = self._context, runtime.federation
