@@ -78,7 +78,7 @@ class AccessTraffic:
 
     def _use_and_revoke_token(self, name: str) -> None:
         cluster = self._cluster
-        token, _ = cluster.admin.create_token(name, "owner", lifetime_s=3600)
+        token, _ = cluster.admin.create_token(name, "owner")
         with AdminClient(cluster.endpoints, token, cluster.ca_certificate) as holder:
             holder.get_initial_parameters(FEDERATION)
         self._expected_entries.add((name, "get_initial_parameters"))

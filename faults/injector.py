@@ -38,6 +38,8 @@ class Injector:
 
     def __init__(self, cluster: LocalCluster, seed: int) -> None:
         self.cluster = cluster
+        self.federation = ""
+        """The one that `restore_backup` restores."""
         self._random = random.Random(seed)
 
     def find_leader(self) -> int | None:
@@ -134,7 +136,7 @@ class Injector:
     def restore_backup(self, nodes: list[int]) -> Iterator[None]:
         """The backup has every upload, but only the archive has the credential changes during the fault."""
         admin, path = self.cluster.admin, self.cluster.directory / "federation.backup"
-        (federation,) = admin.list_federations()
+        federation = admin.get_federation(self.federation)
         admin.suspend_federation(federation.name)
         back_up_federation(admin, federation.name, path)
         yield

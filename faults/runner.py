@@ -237,6 +237,7 @@ def run_faults(
         contextlib.ExitStack() as conditions,
     ):
         injector = (IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)
+        injector.federation = settings.federation
         if zone_round_trips_s:
             assert isinstance(injector, IsolatedInjector)
             configuration = cluster.configs[0].configuration

@@ -41,6 +41,12 @@ With an archive, the replaced tokens should not return at all. But a resumption 
 The credentials file may be read-only or managed by other software, so the tokens are in the state directory. But a client has always survived the loss of that directory, so a copy lies beside the
 credentials file where that is possible. A replaced credentials file is read only between two calls. In the middle of one it would have skipped the check that the new token belongs to the same federation.
 
+## Under faults
+
+`python -m faults run --access` kills clients at random lines of the library, with a lifetime of 2 s, while nodes fail. In one run of 14 faults, with skewed clocks and a restart from copies, 445 syncs completed
+and 355 clients were killed. No client was locked out, and no node accepted an ended token. Three new named tokens were refused, which looked like a stale read barrier.
+They had a lifetime of an hour, and the node's clock was hours ahead.
+
 ## Cost
 
 `python -m benchmarks.access`, on three nodes that share three busy cores with the clients. CPU time is the sum over all nodes and their etcd.

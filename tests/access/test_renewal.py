@@ -7,7 +7,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from fedkin import AuthenticationError, Client, ConfigurationError, OutcomeUnknownError
+from fedkin import AuthenticationError, Client, ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.client import transfer
 from fedkin.client.credentials import load_credentials, save_credentials
 from fedkin.client.http.transport import Transport
@@ -142,6 +142,18 @@ def test_lost_request_or_reply_locks_no_client_out(cluster, tmp_path, monkeypatc
         )
     wait_until(lambda: store.sync() and store.load_tokens().current, "the client has a renewed token")
     assert store.get_token_hash() == hash_token(store.load_tokens().current)
+
+
+def test_pending_token_from_a_clock_that_was_ahead_is_given_up(cluster, tmp_path):
+    store = Store(cluster, tmp_path, lifetime_s=1)
+    tokens = replace(store.load_tokens(), pending=generate_renewed_token(10**14))
+    TokenFile(tmp_path, store.credentials.token, store.path).save_tokens(tokens)
+    wait_until(lambda: store.send(store.credentials.token).status == 401, "the token has expired")
+    with pytest.raises(UnavailableError, match="needs a renewed token"):
+        store.sync()
+    cluster.admin.update_settings(store.federation, {"token_lifetime_s": MONTH_S})
+    store.renew_token()
+    assert tokens.pending in store.load_tokens().previous
 
 
 def test_token_that_cannot_be_saved_is_never_sent(cluster, tmp_path):

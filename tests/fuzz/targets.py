@@ -19,6 +19,7 @@ from fedkin.attention import SKETCH_SIZE, Attention, Sketcher
 from fedkin.attention.blend import blend_parameters
 from fedkin.client.model import parse_model
 from fedkin.client.sync.state import ClientState, StateDirectory
+from fedkin.client.sync.token_file import TokenFile, Tokens
 from fedkin.client.validation import state_file
 from fedkin.cluster.etcd.member_state import History
 from fedkin.cluster.etcd.version import EtcdVersion
@@ -35,6 +36,7 @@ from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploa
 from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnvelope, ModelInfo
 from fedkin.protocol.reference_blend import blend_payloads
+from fedkin.protocol.renewal import generate_renewed_token
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.holder.reader import ReadFragments
 from fedkin.server.operations.admin import parse_initial_parameters
@@ -241,6 +243,15 @@ def check_fit_state(data):
         state_file.read_state(Path(directory, "fit.bin"))
 
 
+def check_token_file(data):
+    """Whatever is loaded can be sent in a header."""
+    with tempfile.TemporaryDirectory() as directory:
+        file = TokenFile(Path(directory), "issued", None)
+        file.path.write_bytes(data)
+        tokens = file.load_tokens().select_token("other").list_tokens()
+    assert all(each.isascii() and each.split() == [each] for each in tokens)
+
+
 def create_attention(weighting_rule):
     attention = Attention(FederationSettings(weighting_rule=weighting_rule), Sketcher(SCHEMA, PAYLOAD))
     for client, sketch in enumerate(np.eye(4, SKETCH_SIZE, dtype=np.float32)):
@@ -288,6 +299,14 @@ TARGETS = {
     "client_state": (
         check_client_state,
         [msgspec.json.encode(ClientState(federation="f", client_id="a", tensors=tuple(SCHEMA.tensors)))],
+    ),
+    "token_file": (
+        check_token_file,
+        [
+            msgspec.json.encode(
+                Tokens(1, compute_digest(b"issued")[:32], generate_renewed_token(1), "b", ("c",))
+            )
+        ],
     ),
     "fit_state": (
         check_fit_state,

@@ -66,7 +66,7 @@ class TokenApi(AdminApi):
         after_id: int | None = max(0, int(1000 * start_time_s) * IDS_PER_MILLISECOND - 1)
         while after_id is not None:
             page = self._fetch_message(Request("GET", f"/v1/audit-log?after_id={after_id}"), AuditPage)
-            yield from page.entries
+            yield from (each for each in page.entries if each.time_s >= start_time_s)
             after_id = page.next_after_id
 
     def _revoke_until_complete(self, name: str, token_id: str) -> None:

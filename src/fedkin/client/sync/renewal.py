@@ -103,7 +103,7 @@ class RenewingTransport(FollowingTransport):
         """A retryable error describes the outcome of `request`, not that of the renewal."""
         try:
             await self._update_token(timeout_s or self.timeout_s)
-        except (UnavailableError, OutcomeUnknownError) as error:
+        except (UnavailableError, OutcomeUnknownError, InvalidRequestError) as error:
             refusal_type = UnavailableError if request.method == "GET" else UploadRefusedError
             error_type = OutcomeUnknownError if request.may_be_applied else refusal_type
             raise error_type(f"{request.method} {request.path} needs a renewed token: {error}") from error
