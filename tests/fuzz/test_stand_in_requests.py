@@ -1,4 +1,4 @@
-"""Mutated requests for decoded parts, their blends and built fragments reach a node's handlers."""
+"""A malformed request to a stand-in gets an error or an answer, and changes no model."""
 
 import asyncio
 import contextlib
@@ -8,89 +8,74 @@ from collections import Counter
 import msgspec
 import numpy as np
 
+from fedkin.client.admin.audit import audit_model
 from fedkin.cluster.network.peers import PeerError, Peers
 from fedkin.ledger.placement.grid import get_grid
-from fedkin.ledger.replica import open_replica
-from fedkin.server.holder.builder import BuildFragments
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.stand_ins.blender import BlendParts, PartBlend
 from fedkin.server.stand_ins.decoder import DecodeParts
-from fedkin.server.stand_ins.parts import Part
+from fedkin.server.stand_ins.parts import create_whole_slice
 from fedkin.testing import LocalCluster
-from fedkin.testing.node_process import wait_until
-from tests.fuzz.test_peer_requests import mutate_value
+from tests.fuzz.test_peer_requests import SIZE, load_inputs, mutate_value
 from tests.http.raw_client import RawClient
-from tests.server.test_grid import Fleet
 
 REQUEST_COUNT = 300
 
 
 def mutate_fields(generator, value):
-    """Unlike a struct, a list does not validate its fields before it is sent."""
-    if isinstance(value, list) and value and generator.random() < 0.9:
+    """Change one leaf of nested lists, which no constructor checks."""
+    if isinstance(value, list | tuple) and value and generator.random() < 0.9:
         index = generator.randrange(len(value))
         return [*value[:index], mutate_fields(generator, value[index]), *value[index + 1 :]]
     return mutate_value(generator, value)
 
 
-def mutate_request(generator, request):
-    fields = msgspec.msgpack.decode(msgspec.msgpack.encode(request))
-    for _ in range(generator.choice([0, 1, 1, 2])):
-        fields = mutate_fields(generator, fields)
-    names = [f"field_{index}" for index in range(len(fields))]
-    return msgspec.defstruct(type(request).__name__, names, array_like=True)(*fields)
-
-
-def create_requests(config, fleet):
-    """Return valid requests with their attachments, from the files of a stopped node."""
-    replica = open_replica(config.data_path / "ledger.sqlite", config.node_count)
-    with contextlib.closing(replica.database):
-        federation = replica.state.federations[fleet.name]
-        uploads = [client.upload for client in federation.clients_by_index]
-    ids, part = (
-        [each.attempt_id for each in uploads],
-        Part(0, 1, FragmentCodec(get_grid(7), 4 * fleet.size).symbol_size, 64, 256),
-    )
-    weights = np.full(len(ids) + 1, 0.25).tobytes()
-    blend = PartBlend(
-        federation.federation_id, part, [1, len(ids)], b"".join([bytes(16), *ids]), weights, bytes(16)
-    )
-    return [
-        (DecodeParts([(each, part) for each in ids]), []),
-        (BlendParts([blend]), [bytes(part.size)]),
-        (BuildFragments(0, 6, 1, uploads[:2]), []),
-    ]
-
-
-async def send_requests(config, requests):
+async def send_requests(config, uploads, federation_id):
+    """Act as the stopped node `config`, and count the requests that node 0 has answered, by name."""
     generator, peers, answered_counts = random.Random(0), Peers(config), Counter()
+    part = create_whole_slice(0, 1, FragmentCodec(get_grid(7), 4 * SIZE).symbol_size)
+    ids, own_id = uploads["key"].tolist(), bytes(range(16))
+    weights = np.full(len(ids) + 1, 0.2).tobytes()
+    blend = PartBlend(federation_id, part, [1, len(ids)], b"".join([own_id, *ids]), weights, own_id)
+
+    async def send_request(request, attachments):
+        (fields,) = msgspec.msgpack.decode(msgspec.msgpack.encode(request))
+        for _ in range(generator.choice([0, 1, 1, 2])):
+            fields = mutate_fields(generator, fields)
+        with contextlib.suppress(PeerError):
+            await peers.call(0, type(request)(fields), msgspec.Raw, attachments, timeout_s=60)
+            answered_counts[type(request).__name__] += 1
+
     await peers.start()
     async with asyncio.timeout(120):
         while not peers.is_alive(0):
             await asyncio.sleep(0.01)
-    for request, attachments in requests * REQUEST_COUNT:
-        with contextlib.suppress(PeerError):
-            await peers.call(0, mutate_request(generator, request), msgspec.Raw, attachments, timeout_s=60)
-            answered_counts[type(request)] += 1
+    requests = [(BlendParts([blend]), [bytes(part.size)]), (DecodeParts([(each, part) for each in ids]), [])]
+    await asyncio.gather(*(send_request(*each) for each in requests * REQUEST_COUNT))
     await peers.close()
     return answered_counts
 
 
-def test_mutated_requests_neither_crash_a_handler_nor_change_a_model():
+def test_mutated_requests_neither_stop_a_stand_in_nor_change_a_model():
+    generator = np.random.default_rng(0)
     with LocalCluster(7) as cluster:
-        fleet = Fleet(cluster)
-        fleet.sync_all()
-        expected = fleet.read_models(0)
+        cluster.create_federation("f", {"w": np.zeros(SIZE, np.float32)})
+        clients = [cluster.create_client("f", f"c{index}", timeout_s=60) for index in range(4)]
+
+        def sync_and_audit():
+            for client in clients:
+                client.sync({"w": generator.normal(1, 0.1, SIZE).astype(np.float32)})
+                assert audit_model(cluster.admin, "f", client.credentials.client_id).problems == []
+
+        sync_and_audit()
         # Verifying the uploads writes a checkpoint.
-        admin = RawClient(cluster, cluster.admin_token, node_index=5)
-        wait_until(lambda: admin.send("GET", "/v1/cluster/uploads").status == 200, "node 5 has a checkpoint")
-        cluster.stop_node(5)
-        requests = create_requests(cluster.configs[5], fleet)
-        answered_counts = asyncio.run(send_requests(cluster.configs[5], requests))
-        assert all(0 < answered_counts[type(request)] < REQUEST_COUNT for request, _ in requests), (
-            answered_counts
-        )
-        assert "peer_handler_failed" not in (log := cluster.get_log_path(0).read_text()), log[-3000:]
-        for index in (1, 3):
+        admin = RawClient(cluster, cluster.admin_token, node_index=1)
+        assert admin.send("GET", "/v1/cluster/uploads").status == 200
+        cluster.stop_node(1)
+        answered_counts = asyncio.run(send_requests(cluster.configs[1], *load_inputs(cluster.configs[1])))
+        assert all(0 < answered_counts[name] < REQUEST_COUNT for name in ("BlendParts", "DecodeParts"))
+        for index in (3, 5):
             cluster.kill_node(index)
-        assert fleet.read_models(0) == expected
+        sync_and_audit()
+        for index in (0, 2, 4, 6):
+            assert "peer_handler_failed" not in cluster.get_log_path(index).read_text()

@@ -17,6 +17,7 @@ from fedkin.ledger.placement.keys import KEY_BYTES
 from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.reader import UploadReader
+from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.stand_ins.decoder import DecodeParts, find_configuration
 from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
 from fedkin.server.stand_ins.parts import Part, assign_buckets
@@ -77,14 +78,17 @@ class PartBlender:
                 f"expected attachments of {own_sizes} bytes, and a reply of at most {MAX_FRAME_BYTES}"
             )
         schemas = list(map(self._find_schema, blends))
-        async with self._reserve_inputs(sum(sum(each.input_counts) * each.part.size for each in blends)):
+        input_bytes = sum(sum(each.input_counts) * each.part.size for each in blends)
+        async with self._reserve_inputs(input_bytes):
             entries = [
                 self._request_inputs(blend, data) if schema else []
                 for blend, data, schema in zip(blends, buffers, schemas, strict=True)
             ]
             self.cache.evict_batches()
             addresses = [await wait_for_addresses(each) for each in entries]
-            results = await asyncio.to_thread(list, map(_blend_part, blends, schemas, addresses, entries))
+            results = await run_kernel(
+                input_bytes, list, map(_blend_part, blends, schemas, addresses, entries)
+            )
         return [states for states, _ in results], [output for _, output in results]
 
     def _find_schema(self, blend: PartBlend) -> Schema | None:

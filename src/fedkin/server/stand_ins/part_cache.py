@@ -24,6 +24,8 @@ SourceT = TypeVar("SourceT", bound=Hashable)
 
 _ENTRY_BYTES = 300
 """The Python objects of one item."""
+_MIN_LOAD_INTERVAL_S = 0.1
+"""Of a stream, unless several batches wait. Calls for single items would fill the event loop."""
 
 
 @dataclass(eq=False, slots=True)
@@ -110,7 +112,7 @@ class PartCache(Generic[SourceT]):
 
     async def _load_batches(self, source: SourceT, queue: _Queue) -> None:
         while queue.batches:
-            batch = queue.batches.popleft()
+            batch, started_at = queue.batches.popleft(), time.monotonic()
             try:
                 self._finish_batch(batch, await self._load_items(source, batch.items))
             except PeerError:
@@ -119,6 +121,8 @@ class PartCache(Generic[SourceT]):
                     self._finish_batch(each, create_packed_fragments(np.zeros(len(each.items), np.int64)))
                 queue.batches.clear()
             self.evict_batches()
+            if len(queue.batches) < 2:
+                await asyncio.sleep(started_at + _MIN_LOAD_INTERVAL_S - time.monotonic())
         queue.stream_count -= 1
         if not queue.stream_count:
             del self._queues[source]
