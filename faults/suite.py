@@ -11,7 +11,7 @@ DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
 RESIZE_NODE_COUNTS = ("1", "3", "5", "9", "15", "5", "1")
-STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "overload", "access", "resize", "resize-faults")
+STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "access", "overload", "resize", "resize-faults")
 ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]

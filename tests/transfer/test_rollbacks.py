@@ -124,7 +124,7 @@ def test_status_reports_a_rollback_to_before_a_federation_existed(remedy, cluste
     transfer.back_up_federation(cluster.admin, "later", tmp_path / "later-backup")
     roll_back_cluster(cluster, tmp_path / "snapshot")
     assert "ROLLED BACK: federation 'later'" in get_status(cluster, exit_code=5)
-    resume_federation(cluster, name)
+    resume_with_required_options(cluster, name)
     if remedy == "restore":
         run_command(cluster, "federation", "restore", tmp_path / "later-backup")
         resume_with_required_options(cluster, "later")
