@@ -156,6 +156,16 @@ def test_pending_token_from_a_clock_that_was_ahead_is_given_up(cluster, tmp_path
     assert tokens.pending in store.load_tokens().previous
 
 
+def test_tokens_that_expire_before_their_use_are_renewed_until_one_works(cluster, tmp_path, monkeypatch):
+    store, times_ms = Store(cluster, tmp_path), [1, 2, 3, 4]
+    monkeypatch.setattr(
+        "fedkin.client.sync.renewal.generate_renewed_token",
+        lambda time_ms: generate_renewed_token(times_ms.pop(0) if times_ms else time_ms),
+    )
+    wait_until(lambda: store.sync() and not times_ms, "the outdated tokens are used up")
+    store.sync()
+
+
 def test_token_that_cannot_be_saved_is_never_sent(cluster, tmp_path):
     store = Store(cluster, tmp_path)
     TokenFile(store.state_directory, store.credentials.token, None).path.mkdir(parents=True)
@@ -230,6 +240,8 @@ def test_restore_of_a_backup_from_before_the_renewals(tmp_path, has_archive, ear
         for _ in range(earlier_renewal_count):
             store.renew_token()
         lost.admin.update_settings("chain", {"token_lifetime_s": MONTH_S})
+        for _ in range(earlier_renewal_count):
+            store.sync()  # It learns the outcome of a renewal that has timed out.
         transfer.back_up_federation(lost.admin, "chain", tmp_path / "backup")
         old_token = store.load_tokens().current or store.credentials.token
         lost.admin.update_settings("chain", {"token_lifetime_s": 1})

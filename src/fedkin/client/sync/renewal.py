@@ -44,6 +44,7 @@ EARLY_RENEWAL_TIMEOUT_S = 5.0
 """Of a renewal while the token still works. It delays the result of the request that has prompted it."""
 EARLY_RENEWAL_BACKOFF_S = 30.0
 _MAX_RECOVERY_COUNT = 3
+_RECOVERY_BACKOFF_S = 1.0
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -73,7 +74,7 @@ class RenewingTransport(FollowingTransport):
     async def send(
         self, request: Request, parse: Callable[[Response], T], *, timeout_s: float | None = None
     ) -> T:
-        recovery_count = 0
+        recovery_count, deadline = 0, time.monotonic() + (timeout_s or self.timeout_s)
         while True:
             try:
                 is_renewal_due, result = await super().send(
@@ -83,10 +84,19 @@ class RenewingTransport(FollowingTransport):
                 )
                 break
             except AuthenticationError as error:
-                has_remedy = isinstance(error, TokenExpiredError) or self._file.load_tokens().list_tokens()
-                if (recovery_count := recovery_count + 1) > _MAX_RECOVERY_COUNT or not has_remedy:
-                    raise
-                await self._recover_token(request, timeout_s)
+                recovery_count += 1
+                if not isinstance(error, TokenExpiredError):
+                    if recovery_count > _MAX_RECOVERY_COUNT or not self._file.load_tokens().list_tokens():
+                        raise
+                elif recovery_count > _MAX_RECOVERY_COUNT:
+                    # The nodes' clocks differ by more than the lifetime, or a renewal takes that long.
+                    if time.monotonic() > deadline:
+                        raise _create_renewal_error(request, error) from error
+                    await asyncio.sleep(_RECOVERY_BACKOFF_S)
+                try:
+                    await self._update_token(timeout_s or self.timeout_s)
+                except (UnavailableError, OutcomeUnknownError, InvalidRequestError) as renewal_error:
+                    raise _create_renewal_error(request, renewal_error) from renewal_error
         if is_renewal_due and time.monotonic() > self._failed_at + EARLY_RENEWAL_BACKOFF_S:
             try:
                 await asyncio.wait_for(self._update_token(EARLY_RENEWAL_TIMEOUT_S), EARLY_RENEWAL_TIMEOUT_S)
@@ -98,15 +108,6 @@ class RenewingTransport(FollowingTransport):
     def _open_token_file(self) -> None:
         self._file = TokenFile(self._state_directory, self._credentials.token, self._credentials_path)
         self._token = self._file.load_tokens().current or self._credentials.token
-
-    async def _recover_token(self, request: Request, timeout_s: float | None) -> None:
-        """A retryable error describes the outcome of `request`, not that of the renewal."""
-        try:
-            await self._update_token(timeout_s or self.timeout_s)
-        except (UnavailableError, OutcomeUnknownError, InvalidRequestError) as error:
-            refusal_type = UnavailableError if request.method == "GET" else UploadRefusedError
-            error_type = OutcomeUnknownError if request.may_be_applied else refusal_type
-            raise error_type(f"{request.method} {request.path} needs a renewed token: {error}") from error
 
     async def _update_token(self, timeout_s: float) -> None:
         """Ask which token is valid, and replace it if it is due or a restore has brought it back."""
@@ -171,6 +172,13 @@ class RenewingTransport(FollowingTransport):
                 write.add_done_callback(lambda _: lock.close())
             else:
                 lock.close()
+
+
+def _create_renewal_error(request: Request, cause: FedkinError) -> FedkinError:
+    """Its type describes the outcome of `request`, not that of the renewal."""
+    refusal_type = UnavailableError if request.method == "GET" else UploadRefusedError
+    error_type = OutcomeUnknownError if request.may_be_applied else refusal_type
+    return error_type(f"{request.method} {request.path} needs a renewed token: {cause}")
 
 
 def _parse_status(response: Response, token_count: int) -> TokenStatus:
