@@ -44,6 +44,7 @@ def command() -> None:
     type=click.Choice(list(_FAULTS)),
     help="Fail nodes. throttle leaves them a quarter of the time.",
 )
+@click.option("--archive", metavar="URL", help="The local cluster's archive, for its continuous backup.")
 @click.option("--cache-bytes", type=POSITIVE_INTEGER, help="The local nodes' cache_bytes.")
 @click.option(
     "--upload-retention",
@@ -74,6 +75,7 @@ def run_burst(
     fault_count: int,
     fault_start_s: float | None,
     fault_duration_s: float | None,
+    archive: str | None,
     cache_bytes: int | None,
     upload_retention_s: float,
     preload: bool,
@@ -91,9 +93,9 @@ def run_burst(
     bench-*. The exit status is 1 if an operation failed or an answer was wrong.
     """
     workload, partition = Workload(**workload_fields), Partition(*shard)
-    if admin_file and (fault_kind or tls or directory or cache_bytes):
+    if admin_file and (fault_kind or tls or directory or cache_bytes or archive):
         raise click.UsageError(
-            "--fault, --tls, --cache-bytes and --directory need a local cluster, so omit --admin-file"
+            "--fault, --tls, --archive, --cache-bytes and --directory need a local cluster: omit --admin-file"
         )
     failing_nodes = list_failing_nodes(fault_node, fault_count, node_count)
     if fault_kind and workload.concurrency and fault_start_s is None:
@@ -107,7 +109,9 @@ def run_burst(
         if admin_file is None:
             settings = {"cache_bytes": cache_bytes} if cache_bytes else {}
             cluster = stack.enter_context(
-                LocalCluster(node_count, directory=directory, tls=tls, node_settings=settings)
+                LocalCluster(
+                    node_count, directory=directory, tls=tls, node_settings=settings, archive=archive
+                )
             )
             admin_file = cluster.admin_path
         target = load_admin_file(admin_file)

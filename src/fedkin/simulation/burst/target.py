@@ -49,7 +49,7 @@ def enroll_fleet(
         ]
         with AdminClient(target.endpoints, target.admin_token, target.ca_certificate) as admin:
             admin.create_federation(name, create_initial_parameters(federation.parameter_count), settings)
-            admin.register_credentials(name, credentials)
+            admin.register_credentials(name, credentials, should_wait=False)
 
     with ThreadPoolExecutor(_ENROLLMENT_THREAD_COUNT) as executor:
         list(executor.map(enroll_federation, workload.list_federations()))
