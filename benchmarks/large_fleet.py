@@ -40,6 +40,8 @@ uvloop.run = lambda coroutine, run=uvloop.run: run(run_with_recorder(coroutine))
 main()
 """
 NODE_INDEXES = range(3)
+SYNCING_CLIENT_COUNT = 4
+"""They are enrolled later, and must fit within the limit of a federation."""
 TIMEOUT_S = 1800
 POLL_INTERVAL_S = 0.02
 
@@ -83,7 +85,7 @@ def report_phase(cluster: LocalCluster, label: str) -> Iterator[None]:
 
 
 def measure_idle_node(cluster: LocalCluster, label: str, duration_s: float) -> int:
-    """Return the median resident memory of the nodes."""
+    """Return the median resident memory of the nodes, without their slice caches."""
     processes = get_node_processes(cluster)
     cpu_s = [sum(each.cpu_times()[:2]) for each in processes]
     with report_phase(cluster, label):
@@ -93,6 +95,7 @@ def measure_idle_node(cluster: LocalCluster, label: str, duration_s: float) -> i
             for each, start in zip(processes, cpu_s, strict=True)
         ]
     size_bytes = int(np.median([each.memory_info().rss for each in processes]))
+    size_bytes -= cluster.admin.get_cluster_status().nodes[0].cache_bytes
     print(f"  {np.median(shares):.1%} of a core, {size_bytes >> 20} MiB", flush=True)
     return size_bytes
 
@@ -109,8 +112,8 @@ def measure_start(cluster: LocalCluster) -> None:
         ):
             answer_times.append(time.monotonic())
         time.sleep(0.1)
-    cluster.wait_until_ready(timeout_s=TIMEOUT_S)
     first_s, *gaps_s = np.diff([*answer_times, time.monotonic()]).tolist()
+    cluster.wait_until_ready(timeout_s=TIMEOUT_S)
     print(
         f"start: ready after {time.monotonic() - answer_times[0]:.1f} s; /healthz answers after "
         f"{first_s:.1f} s, then at least every {max(gaps_s, default=0):.1f} s",
@@ -127,7 +130,7 @@ def run_syncs(cluster: LocalCluster, names: list[str], sync_count: int) -> None:
             for _ in range(sync_count):
                 client.sync({"weights": generator.standard_normal(PARAMETERS["weights"].shape, np.float32)})
 
-    with ThreadPoolExecutor(4) as executor:
+    with ThreadPoolExecutor(SYNCING_CLIENT_COUNT) as executor:
         list(executor.map(sync_client, range(len(names))))
 
 
@@ -148,7 +151,10 @@ def measure_fleet(client_count: int, federation_count: int, idle_s: float) -> No
         [f"f{index:04}" for index in range(federation_count)],
         1 / np.arange(1, federation_count + 1),
     )
-    counts = np.diff((client_count * shares.cumsum() / shares.sum()).round().astype(int), prepend=0)
+    counts = np.diff(
+        (max(0, client_count - SYNCING_CLIENT_COUNT) * shares.cumsum() / shares.sum()).round().astype(int),
+        prepend=0,
+    )
     with LocalCluster(3, archive=None, node_command=[sys.executable, "-c", NODE_SCRIPT]) as cluster:
         # Without an archive, each change would list all clients to save their credentials in a local file.
         cluster.admin.local_files = LocalFiles(cluster.admin, None)
@@ -170,7 +176,9 @@ def measure_fleet(client_count: int, federation_count: int, idle_s: float) -> No
         print(f"  {added_bytes // count:,} B for each {unit}")
         with report_phase(cluster, "enroll and sync"):
             run_syncs(
-                cluster, names * 4 if federation_count == 1 else names, 100 if federation_count == 1 else 1
+                cluster,
+                names * SYNCING_CLIENT_COUNT if federation_count == 1 else names,
+                100 if federation_count == 1 else 1,
             )
         measure_idle_node(cluster, "idle after the syncs", 5)
         with report_phase(cluster, "status and metrics"):

@@ -4,6 +4,7 @@ import contextlib
 import sqlite3
 import tarfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -89,3 +90,17 @@ async def test_latest_upload_whose_row_an_earlier_release_lost_is_retained_again
     ):
         connection.execute("DELETE FROM uploads WHERE upload_id = ?", (upload.upload_id,))
     assert upload.upload_id in await list_retained_ids(open_replica(path, 1))
+
+
+@pytest.mark.parametrize("step", ["database.prepare_tables", "migrations.write_clients"])
+def test_state_is_converted_by_the_start_after_an_interrupted_one(tmp_path, monkeypatch, step):
+    (tmp_path / "expected").mkdir()
+    expected, path = (
+        open_replica(extract_ledger("0.4.0", tmp_path / "expected"), 1),
+        extract_ledger("0.4.0", tmp_path),
+    )
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(f"fedkin.ledger.database.{step}", Mock(side_effect=InterruptedError))
+        open_replica(path, 1)
+    assert expected.state.federations
+    assert open_replica(path, 1).state == expected.state
