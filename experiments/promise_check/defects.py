@@ -40,7 +40,9 @@ def store_on_a_minority():
 
 
 def expire_inputs_of_current_models():
-    retention._scan_clients = lambda scan, clients: setattr(scan, "next_client_index", len(clients))
+    retention._scan_clients = lambda scan, table, count: setattr(
+        scan, "next_client_index", table.client_count
+    )
 
 
 def repeat_version_numbers():
