@@ -17,7 +17,6 @@ from pathlib import Path
 from faults.network import FIRST_GROUP_ID
 from faults.next_release import install_release, read_release_offset
 from fedkin.cluster.config import NodeConfig, load_config
-from fedkin.ledger.history import maintenance
 
 _POLL_INTERVAL_S = 0.2
 _PR_SET_PDEATHSIG = 1
@@ -34,6 +33,8 @@ def get_sealing_path(config: NodeConfig) -> Path:
 
 
 def _seal_history_on_request(path: Path) -> None:
+    from fedkin.ledger.history import maintenance  # `install_release` must precede it.
+
     def poll_request() -> None:
         default_count = maintenance.MAX_JOURNAL_ROWS
         while True:
@@ -69,9 +70,9 @@ def launch_node() -> None:
         os.setgid(FIRST_GROUP_ID + config.node_index)
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # setgid has cleared it.
     _offset_wall_clock(get_clock_offset_path(config))
-    _seal_history_on_request(get_sealing_path(config))
     if release_offset := read_release_offset(config):
         install_release(release_offset)
+    _seal_history_on_request(get_sealing_path(config))
     runpy.run_module("fedkin", run_name="__main__")
 
 

@@ -124,6 +124,18 @@ def test_one_node_returns_until_it_is_finalized_and_skips_no_release():
         assert client.sync(create_parameters(3, size=4)).version == 3
 
 
+def test_nodes_of_the_previous_release_join_before_the_finalization():
+    with LocalCluster(1, node_command=LAUNCHER) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        client = cluster.create_client("chain", "store", timeout_s=60)
+        change_release(cluster, [0], 1)
+        assert client.sync(create_parameters(1, size=4)).version == 1
+        cluster.resize(3)
+        with pytest.raises(ConflictError, match=r"nodes \[1, 2\] have not reported"):
+            cluster.admin.finalize_upgrade()
+        assert client.sync(create_parameters(2, size=4)).version == 2
+
+
 def test_new_cluster_begins_at_the_level_of_its_release():
     cluster = LocalCluster(1, node_command=LAUNCHER)
     get_release_path(cluster.configs[0]).write_text("2")

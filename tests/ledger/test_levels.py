@@ -1,5 +1,7 @@
 """The rule that raises the level, and the formats that a level stands for."""
 
+from unittest.mock import Mock
+
 from fedkin.attention.profiles import PROFILE_VERSION
 from fedkin.cluster.network.frames import PROTOCOL_VERSION
 from fedkin.ledger import row_types
@@ -34,6 +36,10 @@ def test_level_rises_by_one_once_the_current_disk_of_every_node_has_reported_it(
     driver.apply(IncarnationRecord(2, driver.cluster.nodes[2].incarnation, 99))
     assert_rejected()
     report_level(driver, 2, level)
+    configuration = driver.cluster.configuration
+    driver.cluster.resize = Mock(source=configuration, target=configuration)
+    assert_rejected()
+    driver.cluster.resize = None
     verdicts = [driver.apply(LevelRecord(each)).verdict for each in (level, level, level - 1)]
     assert verdicts == [Verdict.APPLIED, Verdict.DUPLICATE, Verdict.DUPLICATE]
     assert driver.cluster.level == level

@@ -24,11 +24,15 @@ async def finalize_upgrade(context: NodeContext, nodes: Sequence[NodeStatus]) ->
     level = cluster.level + 1
     if max(MAX_LEVEL, *(node.max_level for node in nodes)) < level:
         return
+    if cluster.resize:
+        raise ConflictError("a resize is in progress: wait for its end, or cancel it")
     if indexes := list_unprepared_nodes(cluster, level):
         raise ConflictError(f"the nodes {indexes} have not reported a release of level {level}: upgrade them")
     if indexes := [node.index for node in nodes if node.state != "ready"]:
         raise ConflictError(f"the nodes {indexes} are not ready: wait until the status shows them as ready")
     outcome = await context.ledger.commit(LevelRecord(level))
     if outcome.verdict is Verdict.PREDECESSOR_CHANGED:
-        raise ConflictError(f"a node has just changed its disk or returned to a release below level {level}")
+        raise ConflictError(
+            f"level {level} is rejected: a resize has begun, or a node has a new disk or release"
+        )
     _logger.info("upgrade_finalized", level=level)
