@@ -5,6 +5,7 @@ All further arguments go to `fedkin bench burst`.
 
 import argparse
 import collections
+import math
 import subprocess
 import sys
 import tempfile
@@ -54,7 +55,7 @@ def run_burst(node_count: int, archive: Path | None, arguments: list[str]) -> st
         return max(cluster.admin.list_federations(), key=lambda each: each.client_count).name
 
 
-def run_restore(node_count: int, archive: Path, name: str) -> None:
+def run_restore(node_count: int, archive: Path, name: str, timeout_s: float = math.inf) -> None:
     paths = list(archive.glob("backups/*/*"))
     print(f"The backups have {len(paths)} objects and {sum(path.stat().st_size for path in paths):,} bytes")
     with LocalCluster(node_count, archive=archive, node_settings=SETTINGS) as cluster:
@@ -63,9 +64,12 @@ def run_restore(node_count: int, archive: Path, name: str) -> None:
         print(f"Restored after {time.monotonic() - started_at:.1f} s")
         cluster.admin.resume_federation(name, confirm=name)
         print(f"Resumed after {time.monotonic() - started_at:.1f} s")
-        while cluster.admin.get_phase(name).backfill:
+        while (
+            cursor := cluster.admin.get_phase(name).backfill
+        ) and time.monotonic() < started_at + timeout_s:
             time.sleep(0.2)
-        print(f"The backfill ended after {time.monotonic() - started_at:.1f} s")
+        progress = f"is at {cursor.describe_progress()}" if cursor else "ended"
+        print(f"The backfill {progress} after {time.monotonic() - started_at:.1f} s")
 
 
 def main() -> None:

@@ -98,7 +98,7 @@ def put_rows(batch: Any, rows: list[Row]) -> None:
 def measure_store(store_type: Any, directory: Path, sync_count: int) -> None:
     process, store, encoding_s = psutil.Process(), store_type(directory), 0.0
     cpu_s, written_bytes, start_s = time.process_time(), process.io_counters().write_bytes, time.thread_time()
-    for uploads, models in generate_syncs(sync_count, [1], sync_count // 8):
+    for uploads, models in generate_syncs(sync_count, [1]):
         count = len(uploads.rows)
         neighbor_ids, weights = (
             models.neighbor_ids.astype(np.int32).reshape(count, -1),
