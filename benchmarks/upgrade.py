@@ -21,9 +21,18 @@ from fedkin.cluster.local.node_process import NodeProcess, wait_until
 @click.option("--port", default=7400, help="The first one. Each node uses four.")
 @click.option("--clients", "client_count", default=12_000)
 @click.option("--history-syncs", "history_count", default=12_000, help="Further syncs before the upgrade.")
+@click.option(
+    "--expired-syncs", "expired_count", default=0, help="Synthetic history, with a cold page cache."
+)
 @click.option("--syncs-per-s", default=20)
 def main(
-    old_command: str, node_count: int, port: int, client_count: int, history_count: int, syncs_per_s: int
+    old_command: str,
+    node_count: int,
+    port: int,
+    client_count: int,
+    history_count: int,
+    expired_count: int,
+    syncs_per_s: int,
 ) -> None:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
@@ -49,19 +58,36 @@ def main(
         burst = [old_command, "bench", "burst", f"--admin-file={directory / 'admin.toml'}", "--processes=1"]
         burst += [f"--clients={client_count}", "--parameters=2000", "--encoding=int8", "--front-share=0"]
         run_quietly(*burst, f"--syncs={history_count}", "--concurrency=64")
+        if expired_count:
+            stop_nodes(old_nodes)
+            script, ledgers = (
+                Path(__file__).with_name("release_history.py"),
+                directory.glob("node-*/data/ledger.sqlite"),
+            )
+            subprocess.run(
+                [Path(old_command).with_name("python"), script, str(expired_count), *ledgers], check=True
+            )
+            old_nodes = start_nodes("restarted.log", old_command)
         start_time = time.time() + 20
         burst += ["--no-preload", f"--syncs={40 * syncs_per_s}", "--duration=40", f"--start-at={start_time}"]
         load = stack.enter_context(subprocess.Popen(burst))
         time.sleep(start_time + 5 - time.time())
         stopped_at = time.monotonic()
-        for node in old_nodes:
-            node.request_stop()
-        for node in old_nodes:
-            node.wait(60)
+        stop_nodes(old_nodes)
         started_at = time.monotonic()
         start_nodes("new.log", sys.executable, "-m", "fedkin")
         click.echo(f"Stop {started_at - stopped_at:.1f} s, start {time.monotonic() - started_at:.1f} s")
-        sys.exit(load.wait())
+        exit_code, logs = load.wait(), [path.with_name("new.log") for path in paths]
+        wait_until(lambda: all("history_converted" in log.read_text() for log in logs), "all convert", 86_400)
+        click.echo(f"The history was converted within {time.monotonic() - started_at:.0f} s")
+        sys.exit(exit_code)
+
+
+def stop_nodes(nodes: list[NodeProcess]) -> None:
+    for node in nodes:
+        node.request_stop()
+    for node in nodes:
+        node.wait(60)
 
 
 def run_quietly(*command: str) -> None:
