@@ -3,6 +3,7 @@
 import datetime
 import functools
 import logging
+import math
 from importlib import metadata
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -108,6 +109,13 @@ def _parse_closures(
     help="The same, for a product that is on sale only from DATE. Repeatable.",
 )
 @click.option(
+    "--expected-daily-units",
+    type=click.FloatRange(0, 1e9, min_open=True),
+    metavar="UNITS",
+    help="Before the first sale: the units of all products on a mean day of the opening week. The plan rows "
+    "name the products. It is ignored from the first day with sales on.",
+)
+@click.option(
     "--shared-fraction",
     type=click.FloatRange(0, 1),
     default=DEFAULT_SHARED_FRACTION,
@@ -145,6 +153,7 @@ def run_agent(
     holiday_region: str | None,
     new_products: tuple[str, ...],
     listings: tuple[tuple[datetime.datetime, str], ...],
+    expected_daily_units: float | None,
     shared_fraction: float,
     include_today: bool,
     accept_smaller_export: bool,
@@ -163,6 +172,8 @@ def run_agent(
 
     if output_path.suffix.lower() not in (".csv", ".xlsx"):
         raise click.BadParameter(f"{output_path} must end in .csv or .xlsx", param_hint="--output")
+    if expected_daily_units is not None and math.isnan(expected_daily_units):
+        raise click.BadParameter("nan is not a number of units", param_hint="--expected-daily-units")
     state_directory = state_directory or credentials_path.with_suffix(".state")
     credentials = load_credentials(credentials_path)
     with open_state(credentials, state_directory, credentials_path) as (directory, client):
@@ -200,6 +211,7 @@ def run_agent(
             closures=closures,
             new_products=new_products,
             listing_dates={code: date.date() for date, code in listings},
+            expected_daily_units=expected_daily_units,
         )
         settings = AgentSettings(
             state_directory=directory,

@@ -38,7 +38,7 @@ def inspect_sales(
     figures: dict[str, object] = {
         "rows": sales.height,
         "products": len(set(map(normalize_code, sales["product"].unique()))),
-        "date range": f"{sales['date'].min()!s} to {sales['date'].max()!s}",
+        "date range": f"{sales['date'].min()!s} to {sales['date'].max()!s}" if sales.height else "none",
         "dates with rows": sales["date"].n_unique(),
         "total units": format_number(sales["units"].sum()),
         "rows with returns": (sales["units"] < 0).sum(),
@@ -59,6 +59,8 @@ def inspect_sales(
     click.echo(table.describe_headers())
     for name, value in figures.items():
         click.echo(f"{name}: {value}")
+    if sales.is_empty():
+        click.echo("There are no sales yet, so 'fedkin store run' needs --expected-daily-units")
     for breakdown in table.breakdowns:
         click.echo(f"units in the file {breakdown}")
     issues = [*table.excluded, *table.left_out]

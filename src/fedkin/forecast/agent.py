@@ -29,6 +29,7 @@ from fedkin.forecast.model import (
     get_product_capacity,
     is_untrained,
 )
+from fedkin.forecast.opening import OpeningData, is_before_opening
 from fedkin.forecast.order_plan import OrderPlan
 from fedkin.forecast.output import CycleReport, write_forecast
 from fedkin.forecast.pooling.tables import RELATIVE_LEVELS_NAME, select_tables
@@ -104,11 +105,13 @@ class Cycle:
             settings.plan, today=sales.get_business_date(datetime.datetime.now())
         )
         self._exported_on = sales.exported_on or self._plan.today
-        sales = self._plan.prepare_sales(sales)
+        self._data_type: type[LocalData] = OpeningData
+        if not is_before_opening(sales, self._plan):
+            sales, self._data_type = self._plan.prepare_sales(sales), LocalData
         self._cut_description = describe_cut_period(sales)
         self._sales: SalesTable | None = sales
         """None once the shared catalog is settled, which frees the rows before training."""
-        self.data = LocalData(sales, catalog, settings.holiday_region, self._plan)
+        self.data = self._data_type(sales, catalog, settings.holiday_region, self._plan)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
         self._has_forecast = False
@@ -125,7 +128,7 @@ class Cycle:
         self._load_candidate("cloud", self._cloud_path)
         self._check_export_age()
         self._check_export()
-        if "cloud" not in self.candidates:
+        if "cloud" not in self.candidates or self._data_type is OpeningData:  # No sync updates it then.
             self._exchange_model("cloud", self._fetch_first_model)
         if len(self._catalog) < len(self._catalog_file):
             self._request_catalog_extension()
@@ -285,7 +288,7 @@ class Cycle:
             return
         if count != len(self._catalog):
             catalog = Catalog(self._catalog_file.products[:count])
-            self.data = LocalData(self._sales, catalog, self._settings.holiday_region, self._plan)
+            self.data = self._data_type(self._sales, catalog, self._settings.holiday_region, self._plan)
             self._catalog = catalog
             for name, candidate in list(self.candidates.items()):
                 self._add_candidate(name, candidate.parameters, candidate.cloud_version)
@@ -380,7 +383,8 @@ class Cycle:
 
     def _create_report(self, adopted_name: str, forecast: pl.DataFrame) -> CycleReport:
         first_date, last_date = forecast["date"][0], forecast["date"][-1]
-        warnings = list(self._warnings)
+        parameters = self._add_latest_tables(self.candidates[adopted_name])
+        warnings = self._warnings + self.data.describe_limits(parameters)
         if extra_count := len(self._catalog_file) - len(self._catalog):
             warnings.append(
                 f"the catalog's last {extra_count} products are not registered with the federation, so "

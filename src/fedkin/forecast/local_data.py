@@ -15,7 +15,7 @@ from fedkin.forecast.catalog import Catalog, normalize_code
 from fedkin.forecast.closures import predict_closures
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import MAX_HORIZON, Floats
-from fedkin.forecast.lead_time import forecast_lead_time_demand
+from fedkin.forecast.lead_time import LeadTimeDemand, forecast_lead_time_demand
 from fedkin.forecast.model import forecast_demand, get_product_capacity, resize_product_capacity
 from fedkin.forecast.order_plan import OrderPlan, OrderWindow
 from fedkin.forecast.product_states import find_product_states
@@ -180,7 +180,7 @@ class LocalData:
         """Return `date`, `product` and `units` for the periods from the order date, from all the sales."""
         shares = self.window.compute_period_shares(horizon_days)
         horizon = len(shares)
-        units = forecast_demand(self._add_local_rows(parameters), self._table, horizon) * shares
+        units = self._forecast_demand(parameters, horizon) * shares
         dates = self.history.get_dates(self._table.history.period_count + np.arange(horizon))
         return pl.DataFrame(
             {
@@ -195,13 +195,10 @@ class LocalData:
     ) -> pl.DataFrame:
         """Return a row per product, with a column `units_95` for a service level of 95 percent."""
         shares, last_date = self.window.compute_order_shares(lead_time_days)
-        probabilities = [level / 100 for level in service_levels]
-        demand = forecast_lead_time_demand(
-            self._add_local_rows(parameters), self._table, len(shares), probabilities, shares
+        demand, needs_check = self._forecast_order(
+            parameters, [level / 100 for level in service_levels], shares
         )
         states = {code: state for state, codes in self.list_products_by_state().items() for code in codes}
-        history = self._table.history
-        open_shares = shares * ~predict_closures(history, len(shares), self._table.region)[:, None]
         return pl.DataFrame(
             {
                 "product": self.products,
@@ -214,9 +211,25 @@ class LocalData:
                 },
                 "state": [states.get(code, "selling") for code in self.products],
                 "last_week_units": _round_units(self._last_week_units),
-                "check": flag_disagreements(history, demand.means, open_shares),
+                "check": needs_check,
             }
         )
+
+    def describe_limits(self, parameters: Parameters) -> list[str]:
+        """Return warnings about what a forecast from `parameters` cannot know."""
+        return []
+
+    def _forecast_demand(self, parameters: Parameters, horizon: int) -> Floats:
+        return forecast_demand(self._add_local_rows(parameters), self._table, horizon)
+
+    def _forecast_order(
+        self, parameters: Parameters, probabilities: Sequence[float], shares: Floats
+    ) -> tuple[LeadTimeDemand, pl.Series]:
+        """Return the demand of the lead time, and the column `check`."""
+        table, parameters = self._table, self._add_local_rows(parameters)
+        demand = forecast_lead_time_demand(parameters, table, len(shares), probabilities, shares)
+        open_shares = shares * ~predict_closures(table.history, len(shares), table.region)[:, None]
+        return demand, pl.Series(flag_disagreements(table.history, demand.means, open_shares))
 
     def _forecast_holdout(self, parameters: Parameters, is_bounded: bool) -> Floats:
         return forecast_demand(

@@ -33,6 +33,8 @@ class OrderPlan:
     new_products: Sequence[str] = ()
     listing_dates: Mapping[str, datetime.date] = field(default_factory=dict)
     """By product code, the day from which it is on sale."""
+    expected_daily_units: float | None = None
+    """Of all products together, in the opening week. It applies only until the first day with sales."""
 
     @property
     def first_date(self) -> datetime.date:
@@ -56,7 +58,8 @@ class OrderPlan:
             period = "week" if sales.period_days == 7 else "day"
             raise ConfigurationError(
                 f"the sales file has no units above 0 in a {period} that ended before "
-                f"{self.first_running_date}. After closing time, --include-today counts today"
+                f"{self.first_running_date}. After closing time, --include-today counts today. Before the "
+                "opening, pass --expected-daily-units"
             )
         # An option that was left in a cron line must not relist the product after its next season.
         oldest_date = self.first_date - MAX_OUT_OF_STOCK_DAYS * _DAY

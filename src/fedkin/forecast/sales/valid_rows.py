@@ -58,7 +58,7 @@ def remove_invalid_rows(
     left_out += empty
     row_count = all_count - int(is_subtotal.sum())
     if (
-        rows["units"].count() == 0
+        rows.is_empty()
         or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * row_count
         or unreadable_count > max(MAX_UNREADABLE_ROW_COUNT, MAX_UNREADABLE_FRACTION * row_count)
     ):
