@@ -205,7 +205,11 @@ def _check_lineage(index: HistoryIndex) -> Iterator[str]:
             if not any(attempt.start_s < operation.end_s + CLOCK_UNCERTAINTY_S for attempt in attempts):
                 yield f"{operation} lists {entry}, which no client had sent"
                 break
-            projection += entry.weight * next(item.sent.projection for item in attempts if item.sent)
+            sent = next(item.sent for item in attempts if item.sent)
+            shape_index = (operation.received or sent).shape_index
+            if entry is model.lineage[0] and sent.shape_index != shape_index:
+                yield f"{operation} has shape {shape_index}, but its first input has {sent.shape_index}"
+            projection += entry.weight * sent.get_projection(shape_index)
         else:
             received = operation.received
             if received and not abs(received.projection - projection) <= (
@@ -309,12 +313,13 @@ def _check_only_parameters(index: HistoryIndex) -> Iterator[str]:
 
 
 def _check_no_global_model(index: HistoryIndex) -> Iterator[str]:
+    initial_digests = index.history.header.initial_digest, *index.history.header.later_initial_digests
     for operation in index.operations:
         received = operation.received if operation.kind == "get_initial_model" else None
-        if received and received.digest != index.history.header.initial_digest:
+        if received and received.digest not in initial_digests:
             yield f"{operation} returned digest {received.digest}, not the initial parameters"
     for operation, model in index.models:
-        is_initial = not model.lineage and model.digest == index.history.header.initial_digest
+        is_initial = not model.lineage and model.digest in initial_digests
         if model.version == 0 and not is_initial:
             yield f"{operation} returned a version 0 that differs from the initial parameters"
         # A restore also raises the version of a client without an upload.

@@ -21,7 +21,14 @@ NO_RESPONSE = "no_response"
 """The `error` of a request that may have been sent and got no complete response."""
 
 OperationKind = Literal[
-    "upload", "sync", "get_model", "get_status", "get_lineage", "get_upload", "get_initial_model"
+    "upload",
+    "sync",
+    "get_model",
+    "get_status",
+    "get_lineage",
+    "get_upload",
+    "get_initial_model",
+    "get_shapes",
 ]
 
 
@@ -33,6 +40,15 @@ class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     norm: float
     step_norm: float = 0.0
     """The norm of the quantization steps of all values, or 0 if the payload is not encoded."""
+    earlier_projections: tuple[float, ...] = ()
+    """Of the values that each earlier shape has. Initial values are 0, so later shapes have `projection`."""
+
+    @property
+    def shape_index(self) -> int:
+        return len(self.earlier_projections)
+
+    def get_projection(self, shape_index: int) -> float:
+        return self.earlier_projections[shape_index] if shape_index < self.shape_index else self.projection
 
 
 class Header(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -44,6 +60,8 @@ class Header(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     history_retention_s: float
     exact_neighbor_count: int | None = None
     """The number of neighbors in every model, if the weighting rule and the workload determine it."""
+    later_initial_digests: tuple[str, ...] = ()
+    """Of the shapes that extensions add."""
 
 
 class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=False):

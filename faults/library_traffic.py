@@ -16,6 +16,7 @@ from faults.recorder import Recorder
 from fedkin import AsyncClient, FedkinError
 from fedkin.client.credentials import Credentials
 from fedkin.client.model import Model
+from fedkin.protocol.schema import Parameters
 
 SYNCS_PER_READ = 4
 # A fork of a process that has imported the library starts in milliseconds instead of a second.
@@ -44,12 +45,15 @@ class LibraryClient:
                     self._recorder.writer.write_event(call)
         parameters = self._recorder.workload.create_parameters(self._client_id, nonce)
         if nonce % SYNCS_PER_READ == 2:
-            calls = await self._repeat_call(
-                lambda: self.client.fit(lambda *_: parameters, lambda *_: 0.0, 10, new_row_count=2)
-            )
+            calls = await self._repeat_call(lambda: self._fit_model(parameters))
         else:
             calls = await self._repeat_call(lambda: self.client.sync(parameters))
         write_sync(self._recorder.writer, calls)
+
+    async def _fit_model(self, parameters: Parameters) -> Model:
+        if self._recorder.workload.newest_index:
+            await self.client.select_shape(parameters)
+        return await self.client.fit(lambda *_: parameters, lambda *_: 0.0, 10, new_row_count=2)
 
     async def _repeat_call(self, create_request: Callable[[], Awaitable[Model]]) -> list[LibraryCall]:
         calls = [await self._record_call(create_request())]

@@ -17,13 +17,13 @@ LOST_RESPONSE_FRACTION = 0.02
 _PATH_PATTERN = re.compile(
     r"/v1/federations/[^/]+/clients/(?P<client_id>[^/]+)"
     r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|"
-    r"(?P<model>/model)|(?P<initial>/initial-model))?"
+    r"(?P<model>/model)|(?P<initial>/initial-model)|(?P<shapes>/shapes))?"
 )
 _FORWARDED_HEADERS = ("fedkin-digest", "fedkin-min-version", "fedkin-base-version", "if-none-match")
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
     | {"accept", "fedkin-digest", "fedkin-min-version", "if-none-match", "prefer"}
-    | {"fedkin-base", "fedkin-base-version", "range"}
+    | {"fedkin-base", "fedkin-base-version", "range", "shape"}
 )
 
 
@@ -79,12 +79,14 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
         kind = "sync" if http_request.query.get("return") == "model" else "upload"
     elif match["initial"]:
         kind = "get_initial_model"
+    elif match["shapes"]:
+        kind = "get_shapes"
     elif match["sequence"]:
         kind = "get_upload"
     else:
         kind = "get_lineage" if match["version"] else "get_model" if match["model"] else "get_status"
     fields = {name.lower() for name in (*http_request.headers, *http_request.query)}
-    if body and not body.startswith(recorder.workload.schema.header):
+    if body and not body.startswith(recorder.workload.find_schema(body)[1].header):
         fields.add("safetensors header")
     version = match["version"] or http_request.query.get("min_version")
     return Request(
@@ -99,4 +101,5 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
         },
         extra_fields=tuple(sorted(fields - _NECESSARY_FIELDS)),
         is_proxied=True,
+        shape=http_request.query.get("shape"),
     )

@@ -10,10 +10,9 @@ from typing import Self
 import aiohttp
 import msgspec
 
-from faults.history import NO_RESPONSE, NOT_SENT, HistoryWriter, Operation, OperationKind
+from faults.history import NO_RESPONSE, NOT_SENT, Fingerprint, HistoryWriter, Operation, OperationKind
 from faults.workload import Workload, get_payload
 from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt, format_etag
-from fedkin.protocol.reference_blend import blend_payloads
 from fedkin.protocol.schema import METADATA_KEY, Bytes, compute_digest
 
 REQUEST_TIMEOUT_S = 15.0
@@ -34,6 +33,7 @@ class Request(msgspec.Struct, frozen=True):
     headers: dict[str, str] = {}
     has_old_token: bool = False
     is_proxied: bool = False
+    shape: str | None = None
 
     @property
     def path(self) -> str:
@@ -45,7 +45,8 @@ class Request(msgspec.Struct, frozen=True):
             "get_model": "/model" if self.version is None else f"/model?min_version={self.version}",
             "get_lineage": f"/models/{self.version}/lineage",
             "get_status": "",
-            "get_initial_model": "/initial-model",
+            "get_initial_model": f"/initial-model?shape={self.shape}" if self.shape else "/initial-model",
+            "get_shapes": "/shapes",
         }[self.kind]
 
 
@@ -69,7 +70,7 @@ class Recorder:
         self.writer = writer
         self.is_final = False
         self.synced_uploads: set[tuple[str, int]] = set()
-        self._sent_payloads: OrderedDict[str, Bytes] = OrderedDict()
+        self._sent_payloads: OrderedDict[str, tuple[int, Bytes]] = OrderedDict()
         self._models_by_etag: dict[str, dict[str, ModelInfo]] = defaultdict(dict)
         self._session = _create_session(ssl.create_default_context(cadata=ca_certificate))
 
@@ -105,7 +106,7 @@ class Recorder:
             is_proxied=request.is_proxied,
         )
         if request.body and operation.sent:
-            self._keep_payload(operation.sent.digest, get_payload(request.body))
+            self._keep_payload(operation.sent, get_payload(request.body))
         response = Response(operation)
         federation = self.writer.header.federation
         try:
@@ -149,19 +150,19 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError):
             return 502
 
-    def _keep_payload(self, digest: str, payload: Bytes) -> None:
+    def _keep_payload(self, sent: Fingerprint, payload: Bytes) -> None:
         """The rounding of an encoded model hides small errors from its projection, so it is recomputed."""
         if self.workload.schema.encoding != "float32" and len(payload) <= MAX_RECOMPUTED_PAYLOAD_BYTES:
-            self._sent_payloads[digest] = payload
+            self._sent_payloads[sent.digest] = sent.shape_index, payload
             if len(self._sent_payloads) > KEPT_PAYLOAD_COUNT:
                 self._sent_payloads.popitem(last=False)
 
     def _compute_reference_digest(self, model: ModelInfo) -> str | None:
         if not model.lineage or any(entry.digest not in self._sent_payloads for entry in model.lineage):
             return None
-        payloads = [self._sent_payloads[entry.digest] for entry in model.lineage]
+        inputs = (self._sent_payloads[entry.digest] for entry in model.lineage)
         return compute_digest(
-            blend_payloads(self.workload.schema, payloads, [entry.weight for entry in model.lineage])
+            self.workload.shapes.blend_inputs(inputs, [each.weight for each in model.lineage])
         )
 
     def _parse_response(self, request: Request, response: Response) -> None:
@@ -183,7 +184,7 @@ class Recorder:
             operation.status = msgspec.json.decode(body, type=ClientStatus)
         elif operation.kind == "get_lineage":
             operation.model = msgspec.json.decode(body, type=ModelInfo)
-        else:
+        elif operation.kind != "get_shapes":
             operation.received = self.workload.compute_fingerprint(body)
         if operation.kind in ("sync", "get_model"):
             header = msgspec.json.decode(body[8 : 8 + int.from_bytes(body[:8], "little")])

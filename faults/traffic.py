@@ -25,6 +25,7 @@ from fedkin.client.admin import AdminClient
 from fedkin.client.admin.audit import iterate_fragment_reports
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.endpoints import create_endpoint
+from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import Encoding
 
@@ -45,6 +46,10 @@ class TrafficSettings(msgspec.Struct, frozen=True, kw_only=True):
     neighbor_count: int = 8
     credential_change_interval_s: float = 0.0
     """The mean time between two revocations, rotations or erasures. 0 disables them."""
+    extension_count: int = 0
+    """Extensions of the model during the run. It needs a single load machine, and no restore."""
+    extension_interval_s: float = 20.0
+    """The mean time between two attempts."""
     upload_retention_s: float = 20.0
     history_retention_s: float = 300.0
     seed: int = 1
@@ -63,12 +68,14 @@ class Traffic:
 
     def __init__(
         self,
+        admin: AdminClient,
         changer: CredentialChanger,
         recorder: Recorder,
         credentials: list[Credentials],
         settings: TrafficSettings,
         path: Path,
     ) -> None:
+        self._admin = admin
         self._changer = changer
         self.recorder = recorder
         self.credentials = credentials
@@ -140,7 +147,18 @@ class Traffic:
                 ]
         if interval_s := self._settings.credential_change_interval_s:
             actions.append(_Action(self._changer.change_credential, interval_s, -1))
+        if self._settings.extension_count:
+            actions.append(_Action(self._extend_model, self._settings.extension_interval_s, -2))
         await self._repeat_actions(actions, is_stopped)
+
+    async def _extend_model(self) -> None:
+        """After a failure, the next call repeats the same extension."""
+        workload = self.recorder.workload
+        if workload.newest_index < self._settings.extension_count:
+            parameters = workload.create_initial_parameters(workload.newest_index + 1)
+            with contextlib.suppress(UnavailableError, OutcomeUnknownError):
+                await asyncio.to_thread(self._admin.extend_federation, self._settings.federation, parameters)
+                workload.newest_index += 1
 
     async def _run_library_clients(self, is_stopped: Future[None]) -> None:
         seed, actions = self._settings.seed, []
@@ -187,7 +205,7 @@ async def open_traffic(
 
     Only `credential_change_interval_s` needs `admin_token`, to read the uploads of revoked clients.
     """
-    workload = Workload(settings.parameter_count, settings.encoding)
+    workload = Workload(settings.parameter_count, settings.encoding, settings.extension_count)
     is_count_exact = settings.weighting_rule == "fedamp"
     # Squared distances are about 2 for each parameter, so this sigma gives every candidate a large weight.
     sigma = 100.0 * settings.parameter_count
@@ -209,6 +227,7 @@ async def open_traffic(
         initial_digest=workload.initial_digest,
         upload_retention_s=settings.upload_retention_s,
         history_retention_s=settings.history_retention_s,
+        later_initial_digests=tuple(workload.initial_digests[1:]),
         exact_neighbor_count=settings.neighbor_count if is_count_exact else None,
     )
     with HistoryWriter(path, header) as writer:
@@ -216,7 +235,7 @@ async def open_traffic(
             if is_count_exact:
                 await _add_candidates(admin, recorder, settings)
             changer = CredentialChanger(admin, admin_token, recorder, settings.client_prefix, settings.seed)
-            yield Traffic(changer, recorder, credentials, settings, path)
+            yield Traffic(admin, changer, recorder, credentials, settings, path)
 
 
 async def _add_candidates(admin: AdminClient, recorder: Recorder, settings: TrafficSettings) -> None:

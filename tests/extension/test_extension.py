@@ -96,7 +96,7 @@ def test_pending_and_keyed_uploads_survive_a_change_of_the_shape(federation):
     assert federation.get_status().highest_sequence == 3
 
 
-def test_fit_continues_with_its_private_models_in_a_larger_shape(federation):
+def test_fit_continues_with_its_private_models_in_another_shape(federation):
     def fit(client):
         return client.fit(
             lambda parameters, rows: parameters | {"embedding": (parameters["embedding"] + 1) / 2},
@@ -109,6 +109,8 @@ def test_fit_continues_with_its_private_models_in_a_larger_shape(federation):
     assert get_sizes(fit(client).parameters) == SIZES[0]
     client.select_shape()
     assert get_sizes((model := fit(client)).parameters) == SIZES[2] and model.version == 3
+    client.select_shape(create_parameters(0))
+    assert get_sizes(fit(client).parameters) == SIZES[0]
 
 
 def test_command_keeps_initial_values_and_changes_nothing_when_repeated(cluster, federation, tmp_path):

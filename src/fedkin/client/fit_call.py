@@ -19,8 +19,8 @@ from fedkin.protocol.errors import ConfigurationError, InvalidUploadError, Outco
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.schema import Parameters, TensorSpec, compute_digest
-from fedkin.protocol.shapes import describe_obstacle, fill_parameters
+from fedkin.protocol.schema import Parameters, compute_digest
+from fedkin.protocol.shapes import fill_parameters
 
 
 class FitCall:
@@ -128,7 +128,9 @@ class FitCall:
         with self._directory.translate_os_errors():
             self._header, models = read_state(self._path)
         tensors = model.parameters | self._local
-        if models and not self._has_known_tensors(describe_tensors(tensors)):
+        # The other stored tensors are the federation's, in any of its shapes.
+        stored_local = {each for each in self._header.tensors if each.name in self._header.local_names}
+        if models and not stored_local <= set(describe_tensors(tensors)):
             raise ConfigurationError(
                 f"{self._path} has other tensors than the federation and local_parameters. Pass the earlier "
                 "local_parameters, or delete the file to train new private models from the cloud model"
@@ -137,13 +139,6 @@ class FitCall:
         self._selector = Selector(self._header.statistics, models)
         self._local = {name: models.get("cloud", self._local)[name] for name in self._local}
         self._discard_replaced_models(model)
-
-    def _has_known_tensors(self, tensors: list[TensorSpec]) -> bool:
-        """Whether the stored models have some of `tensors`, whose first axis an extension may have grown."""
-        stored = self._header.tensors
-        return not describe_obstacle(stored, tensors) and all(
-            each in tensors for each in stored if each.name in self._local
-        )
 
     def _discard_replaced_models(self, model: Model) -> None:
         """After a rollback, nothing but the local tensors may descend from the replaced versions."""
@@ -157,5 +152,6 @@ class FitCall:
             header.statistics = self._selector.statistics
 
     def _save_state(self) -> None:
+        self._header.local_names = list(self._local)
         with self._directory.translate_os_errors():
             write_state(self._path, self._header, self._selector.models)

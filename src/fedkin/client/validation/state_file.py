@@ -25,6 +25,8 @@ class Header(msgspec.Struct):
     rollback_version: int = 0
     """Of the last rollback before the models were trained."""
     tensors: list[TensorSpec] = []
+    local_names: list[str] = []
+    """Those of `tensors` that are never uploaded."""
     sources: list[Source] = []
 
 
