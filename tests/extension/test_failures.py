@@ -149,3 +149,13 @@ def test_node_that_has_missed_the_extension_calls_no_upload_invalid(create_feder
             cluster.kill_node(index)
         cluster.resume_node(0)
         assert [each.result().status for each in responses] == [503, 503]
+
+
+def test_resize_from_one_node_converts_every_shape(create_federation):
+    with LocalCluster(1, node_settings={"client_rate_per_s": 10_000}) as cluster:
+        fleet = Fleet(create_federation(cluster, create_parameters(0), encoding="int8", **EQUAL_WEIGHTS))
+        cluster.resize(3)
+        check_durability(cluster)
+        cluster.kill_node(0)
+        cluster.wait_until_ready()
+        assert fleet.check_all(cluster) == {0, 1, 2}
