@@ -170,7 +170,7 @@ def test_catalog_that_is_cut_in_its_last_code_is_not_registered(write_export):
     with pytest.raises(ConfigurationError, match="its last code 'P1' is shorter"):
         create_forecaster_parameters(path, {}, None, "small")
     with pytest.raises(ConfigurationError, match="its last code 'P1' is shorter"):
-        register_appended_products(None, "chain", path, {})
+        register_appended_products(None, "chain", path, {}, None)
 
 
 def test_return_of_one_unit_moves_to_its_sale(write_export):

@@ -27,7 +27,10 @@ async def find_uploads(upload_ids):
 
 class RecordingCopier(FragmentCopier):
     def __init__(self):
-        runtimes = {name: Mock(schema=Mock(size_bytes=size)) for name, size in SIZES_BYTES.items()}
+        schemas = {name: Mock(size_bytes=size) for name, size in SIZES_BYTES.items()}
+        runtimes = {
+            name: Mock(schema=each, get_schema=Mock(return_value=each)) for name, each in schemas.items()
+        }
         context = SimpleNamespace(
             state=state.create_state(3),
             registry=SimpleNamespace(runtimes=runtimes),

@@ -75,6 +75,7 @@ class Cluster:
         runtimes = {
             name: Mock(
                 schema=Mock(size_bytes=size),
+                get_schema=Mock(return_value=Mock(size_bytes=size)),
                 copy_latest_uploads=lambda: np.zeros(0, UPLOAD_DTYPE),
                 excluded_uploads=set(),
             )
