@@ -122,6 +122,12 @@ def main() -> None:
 @click.option("--isolate/--no-isolate", default=True, help="Add disk and network faults, which need root.")
 @click.option("--tls/--no-tls", default=True)
 @click.option(
+    "--resize-from",
+    "first_node_count",
+    type=click.IntRange(1, 31),
+    help="Create the cluster with this many nodes, and resize it before the run.",
+)
+@click.option(
     "--noisy-clients",
     "noisy_client_count",
     default=0,
@@ -148,6 +154,7 @@ def run_local(
     tls: bool,
     settings: TrafficSettings,
     noisy_client_count: int,
+    first_node_count: int | None,
     replaced_client_count: int,
     has_access_traffic: bool,
 ) -> None:
@@ -177,6 +184,7 @@ def run_local(
         zones=["abc"[index % 3] for index in range(node_count)] if has_zones else None,
         zone_round_trips_s=[each / 1000 for each in zone_round_trips_ms or ()],
         noisy_client_count=noisy_client_count,
+        first_node_count=first_node_count,
         replaced_client_count=replaced_client_count,
         has_access_traffic=has_access_traffic,
     )

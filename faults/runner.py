@@ -175,6 +175,7 @@ def run_faults(
     zones: Sequence[str] | None = None,
     zone_round_trips_s: Sequence[float] = (),
     noisy_client_count: int = 0,
+    first_node_count: int | None = None,
     replaced_client_count: int = 0,
     has_access_traffic: bool = False,
 ) -> Report:
@@ -182,6 +183,7 @@ def run_faults(
 
     Without `min_fault_count` all episodes are run. With it they are run until every minimum is reached.
     `is_isolated` must only be set for root in private network and mount namespaces.
+    With `first_node_count` the cluster is created with that many nodes, and resized before the run.
     `checks_timing` adds the checks of timing.py, which a starved machine fails.
     `zone_round_trips_s` needs `is_isolated`, and has one value for each pair of zones, in sorted order.
     """
@@ -227,15 +229,17 @@ def run_faults(
 
     with (
         LocalCluster(
-            node_count,
+            first_node_count or node_count,
             directory=directory / "cluster",
             tls=tls,
             node_settings=NODE_SETTINGS,
             node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
-            zones=zones,
+            zones=None if first_node_count else zones,
         ) as cluster,
         contextlib.ExitStack() as conditions,
     ):
+        if first_node_count:
+            cluster.resize(node_count, zones=zones)
         injector = (IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)
         injector.federation = settings.federation
         if zone_round_trips_s:
@@ -272,8 +276,8 @@ def _measure_node(cluster: LocalCluster, index: int) -> dict[str, int]:
     patterns = {
         "fragments": "segments/*",
         "ledger": "ledger.sqlite*",
-        "etcd_database": "etcd/**/snap/db",
-        "etcd_directory": "etcd/**/*",
+        "etcd_database": "etcd*/**/snap/db",
+        "etcd_directory": "etcd*/**/*",
     }
     if (etcd_pid := cluster.get_etcd_pid(index)) is None:
         raise ProcessLookupError(f"node {index} runs no etcd")

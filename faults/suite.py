@@ -70,7 +70,8 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "access": create_fault_run("access", 3, "--access", "--syncs-per-s=20", "--faults=30"),
         "overload": create_fault_run("noisy", 3, "--noisy-clients=1500", "--syncs-per-s=20", "--faults=20"),
         "resize": create_resize_run("resize"),
-        "resize-faults": create_resize_run("resize-faults", "--step-faults"),
+        "resize-faults": create_resize_run("resize-faults", "--step-faults")
+        | create_fault_run("resized", 3, "--resize-from=1", "--syncs-per-s=20"),
     }
 
 

@@ -64,6 +64,10 @@ def test_resize_is_suspended_without_its_target_and_survives_a_restart_of_all_no
     with LocalCluster(1, directory=tmp_path, node_command=LAUNCHER) as cluster:
         fleet = Fleet(cluster)
         fleet.sync_all()
+        cluster.stop_node(0)
+        shutil.copytree(tmp_path / "node-0", tmp_path / "old")
+        (tmp_path / "old/data/disk-marker.1").unlink()  # As in a snapshot of the whole machine.
+        cluster.start_node(0)
         with hold_step(cluster, "sealed") as wait_for_finish:
             with hold_step(cluster, "converting") as wait_for_seal:
                 cluster.begin_resize(3)
@@ -90,3 +94,7 @@ def test_resize_is_suspended_without_its_target_and_survives_a_restart_of_all_no
         cluster.wipe_node(0)
         fleet.sync_all()
         assert [each.is_readable for each in fleet.list_reports()] == [True] * 5 * len(fleet.clients)
+        shutil.copytree(tmp_path / "old", tmp_path / "node-0", dirs_exist_ok=True)
+        cluster.start_node(0, wait=False)
+        wait_until(lambda: not cluster.is_node_running(0), "the node from before the resize exits", TIMEOUT_S)
+        assert "copy the present node.toml" in cluster.get_log_tail(0)

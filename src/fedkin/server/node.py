@@ -326,6 +326,7 @@ class Node:
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with suppress(UnavailableError, OutcomeUnknownError):
                 await context.ledger.wait_until_current()
+                await self._resize.verify_generation()
                 if not self.logs.is_acting:
                     continue
                 registered, incarnation = (

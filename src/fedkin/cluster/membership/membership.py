@@ -144,7 +144,7 @@ class Membership:
             raise ConfigurationError(
                 f"data_directory {self._config.data_path} holds no log, and one node has no peer to "
                 "recover from: restore a backup, or for a new cluster empty the directory and run "
-                "'fedkin cluster bootstrap'"
+                "'fedkin cluster bootstrap'. If a resize has added nodes, copy the present node.toml"
             )
         await self._witness.verify_history()
         log = await asyncio.to_thread(EmbeddedLog, path)

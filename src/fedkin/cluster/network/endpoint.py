@@ -40,6 +40,8 @@ class Endpoint:
         self.cross_zone_nodes = config.configuration.get_cross_zone_nodes(config.node_index)
         slices_checksum = zlib.crc32(bytes(config.configuration.slice_by_node))
         self._file_summary = _FILE_SUMMARY.pack(config.generation, slices_checksum)
+        self.newest_peer = 0, 0
+        """The highest generation in the node.toml of a node that has connected, and that node's index."""
         self._tls = config.tls and ContextLoader(config.tls, TlsContext)
         self._unauthenticated: dict[Channel, None] = {}
         self._log_window_end = 0.0
@@ -132,6 +134,8 @@ class Endpoint:
             send_buffers(channel, encode_frame(FrameKind.REPLY, 0, rejection.encode()))
             if rejection:
                 raise ProtocolError(rejection)
+            if (generation := _FILE_SUMMARY.unpack_from(message)[0]) > self.newest_peer[0]:
+                self.newest_peer = generation, peer_index
             channel.is_cross_zone = peer_index in self.cross_zone_nodes
             self.servers[name](channel)
 

@@ -169,6 +169,10 @@ class Peers:
         """The last known address of each node that this process has been linked to."""
         return self._endpoint.members
 
+    def get_newest_peer(self) -> tuple[int, int]:
+        """See `Endpoint.newest_peer`."""
+        return self._endpoint.newest_peer
+
     def set_members(self, members: Sequence[Member], node_count: int) -> None:
         """Keep links to `members`, of which the first `node_count` are the current configuration."""
         zones = [member.zone for member in members]

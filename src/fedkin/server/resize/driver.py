@@ -59,11 +59,29 @@ class ResizeDriver:
             async with asyncio.TaskGroup() as tasks:
                 preparation = tasks.create_task(self._prepare_repeatedly())
                 while step_id == self._get_step_id():
+                    with suppress(UnavailableError):
+                        await self.verify_generation()
                     if step_id:
                         await self._advance_resize(time.monotonic() - started_at)
                     await asyncio.sleep(HEARTBEAT_INTERVAL_S)
                 preparation.cancel()
             self._error = ""
+
+    async def verify_generation(self) -> None:
+        """Old disks with old node.toml files can be a quorum of an earlier generation, whose log has ended.
+
+        Raises `ConfigurationError` if a node of a later one has connected, or `UnavailableError`.
+        """
+        context = self._context
+        generation, node_index = context.peers.get_newest_peer()
+        if generation > context.state.cluster.last_generation:
+            await context.ledger.wait_until_current()
+            if generation > context.state.cluster.last_generation:
+                raise ConfigurationError(
+                    f"node {node_index} belongs to generation {generation}, but this node's data and "
+                    "node.toml are older: copy the present node.toml to this machine. To restore the "
+                    "cluster from older copies, stop the nodes that were added since"
+                )
 
     def _get_step_id(self) -> tuple[str, int] | None:
         resize = self._context.state.cluster.resize
