@@ -1,3 +1,77 @@
-# Resizing a cluster
+# Resizing by sealed logs
 
-Measurements follow.
+## The problem
+
+Another node count meant a second cluster with a new address and CA, which stranded every store that was offline. Three things had a fixed size: the etcd cluster,
+the layout of the fragments ([layouts](layouts.md)), and each process, which took N from `node.toml`.
+
+## Membership calls, or a second log
+
+| Option | How |
+|---|---|
+| Membership calls | Add each node as a learner and promote it, or remove it |
+| Sealed logs (chosen) | The target founds an empty etcd cluster. A record seals the old log, and positions continue in the new one |
+
+`experiments/membership/compare.py`: etcd 3.4.23 alone on loopback, 100 writes of 2 KB a second, four shared cores, median (maximum) of three alternating runs.
+The second design is timed without the seal, which is one more commit and a checkpoint.
+
+| Change | Calls: duration | Longest write gap | Calls, of them rejected | Second log: duration | Longest write gap |
+|---|---|---|---|---|---|
+| 1 to 3 | 0.34 s | 0.05 (0.07) s | 8, 4 | 0.37 s | 0.02 (0.03) s |
+| 3 to 5 | 0.32 s | 0.04 (0.05) s | 8, 4 | 0.34 s | 0.04 (0.06) s |
+| 3 to 15 | 3.0 s | 0.05 (0.10) s | 60, 36 | 0.96 s | 0.04 (0.07) s |
+| 15 to 5 | 0.27 s | 0.08 (0.53) s | 10, 0 | 0.47 s | 0.05 (0.06) s |
+
+I expected the calls to be slow and disruptive. They are neither: both designs are negligible beside copying the data. The choice rests on failures.
+
+- The calls pass through every size. The script kills the added member at two voters: the first can then neither write nor remove it. Before the switch, a second log can lose any nodes.
+- The calls have no precondition, so they cannot be tied to the conversion of the fragments. A seal is a record whose rule checks that.
+- One node has an embedded log, which needs a hand-over in either design.
+- Disk witnesses, histories and start order all count quorums of a fixed N. With one instance for each generation they did not change.
+
+The price is two more ports, and that everything that touches the log must know of the seal: barriers, appends, trimming and the purge.
+The code that edits etcd's files and relays Raft is still there. A seal needs a quorum of the old log, and that code serves the cases without one: a majority that moves, or starts from copies.
+
+## When to switch
+
+My predecessor's draft required every node of the target. One dead machine then blocked every resize, including the one that should replace it.
+Now the rule is the promise itself: the converted nodes' fragments, at the standard parity, must survive any minority of the target. For full copies a majority is enough, for nine nodes
+eight, and for fifteen twelve. New machines must all have started, or three nodes would switch to five of which two never existed.
+
+While uploads must be durable in both configurations, the target's failures would refuse them. So a target without a quorum returns the resize to `joining`.
+
+## Replacing a machine
+
+| Option | Verdict |
+|---|---|
+| Stop it, and repair an empty one | The node is down for the whole repair: three nodes then tolerate no failure for hours |
+| Run the new machine under a spare index, and renumber at the seal | Replaces any number at once, and a single node. Every link, placement and grid would need a mapping, and each renumbered process a restart. Not built |
+| A standby with the same index (chosen) | It connects outward and copies, while its peers stay linked to the old machine. They change over when `converting` begins |
+
+Two machines with one index need an identity, which is the generation that added each. Addresses do not serve, since `node.toml` may name proxies.
+The old machine keeps its vote in the old log and its data until the seal, so a failed replacement costs nothing.
+
+## The store that slept
+
+A client used to ignore lists of more nodes than its credentials had, to respect an operator's choice of route. A resized cluster now sends its node count, which lifts that.
+That does not help a client that slept: it knows only the first address, and no protocol can reach it. So only the highest indexes are removed, and node 0 keeps its address.
+It still needs that node up for one sync. In the first run a cached header hid the added nodes, and 33 syncs waited 6 to 10 s for the wiped node 0; with the header the longest of 1,951 took 0.46 s.
+
+## What was wrong
+
+| Found by | Defect |
+|---|---|
+| Counting the error events of a run that had passed | A node that joined a single node saw that all N - 1 = 0 peers had a history gap, and closed its own without copying. The scenario now fails on that event |
+| Reading the users of the log | The purge chose its method by the log's class, and used absolute positions. After the change it would never have finished on one node |
+| The simulation of the steps | An upload that commits at a take-over can count the old machine. If its other holder is wiped then, the new machine finds it lost, and the switch would erase the last copy. A replacement that finds a new loss now suspends the resize |
+| Reading | An import named no layout, so after a seal its holders would have been checked against the wrong grid |
+| Reading | Two members renewed one disk marker, through the same temporary file. An empty marker looks like a copied disk |
+| Reading | Ports alternate, so a node that slept through two resizes could have read another generation's entries at its own positions. Watches now check etcd's cluster id |
+| Reasoning about old disks | After 3 to 7, the first three nodes are a minority, but a quorum of the old log. With old disks and old `node.toml` files they know no other node. They now exit when a later node connects to them |
+| Reading | The log was trimmed as soon as all members had a position, so a joining node with a large snapshot would have taken snapshots forever |
+
+A node cannot rewrite its `node.toml`, which is read-only under systemd. It saves the members in its data directory instead, so the file matters only after the disk is lost.
+
+## Results
+
+RESULTS
