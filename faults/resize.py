@@ -24,7 +24,7 @@ from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 
 LAUNCHER = [sys.executable, "-m", "faults.resize_launcher"]
-STEP_FAULTS = ("kill", "pause", "wipe", "terminate")
+STEP_FAULTS = ("kill", "pause", "wipe", "terminate", "roll_back")
 _MAX_FAULT_DELAY_S = 0.3
 """After a step is released, so that a fault can precede, meet or follow the next one."""
 _LOSS_PATTERN = re.compile('"(history_may_be_lost|upload_lost|node_failed|ledger_differs_from_peers)"')
