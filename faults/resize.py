@@ -48,8 +48,9 @@ class ResizeRunner:
             path.touch()
         cluster.begin_resize(node_count)
         for path in paths:
-            wait_until(path.read_text, f"the resize waits for {path.name}", RECOVERY_TIMEOUT_S)
             self._wait_for_all_nodes(min(node_counts))
+            path.write_text("")  # The step may have been complete before the last fault.
+            wait_until(path.read_text, f"the resize waits for {path.name}", RECOVERY_TIMEOUT_S)
             path.unlink()
             time.sleep(self._random.uniform(0, _MAX_FAULT_DELAY_S))
             name = self._random.choice(STEP_FAULTS)

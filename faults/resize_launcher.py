@@ -19,9 +19,9 @@ def get_hold_path(cluster_directory: Path, step: str) -> Path:
 
 
 def _plan_held_step(
-    cluster: ClusterState, statuses: Mapping[int, PeerStatus], step_duration_s: float
+    cluster: ClusterState, statuses: Mapping[int, PeerStatus], waited_s: float
 ) -> ResizeStepRecord | None:
-    record = _plan_step(cluster, statuses, step_duration_s)
+    record = _plan_step(cluster, statuses, waited_s)
     if not (record and cluster.resize) or record.action == "suspend":
         return record
     try:

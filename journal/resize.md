@@ -37,6 +37,7 @@ The code that edits etcd's files and relays Raft is still there. A seal needs a 
 My predecessor's draft required every node of the target. One dead machine then blocked every resize, including the one that should replace it.
 Now the rule is the promise itself: the converted nodes' fragments, at the standard parity, must survive any minority of the target. For full copies a majority is enough, for nine nodes
 eight, and for fifteen twelve. New machines must all have started, or three nodes would switch to five of which two never existed.
+I first counted the wait for an absent node from the step's start. A cluster then switched from one node to three while an added one was restarting, and one more failure stopped it for 7 s. Each absence now gets 10 s.
 
 While uploads must be durable in both configurations, the target's failures would refuse them. So a target without a quorum returns the resize to `joining`.
 

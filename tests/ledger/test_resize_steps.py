@@ -153,7 +153,7 @@ class Simulation:
             )
         return ConvertedRecord(target.generation, node, machine.incarnation, resize.step_position)
 
-    def plan_step(self, step_duration_s):
+    def plan_step(self, waited_s):
         resize, generation = self.cluster.resize, self.cluster.configuration.generation
         statuses = {
             node: PeerStatus(
@@ -164,7 +164,7 @@ class Simulation:
             for node, machine in self.list_acting_machines().items()
             if machine.is_up
         }
-        return plan_step(self.cluster, statuses, step_duration_s)
+        return plan_step(self.cluster, statuses, waited_s)
 
     def fail_minority(self):
         for machine in self.machines.values():
@@ -262,11 +262,11 @@ def test_node_that_stays_down_blocks_a_resize_only_if_it_is_new_or_needed(
     simulation.begin_resize(node_count)
     for (node, _), machine in simulation.machines.items():
         machine.is_up = node not in down_nodes
-    for step_duration_s in [0] * 5 + [ABSENCE_TIMEOUT_S] * 5:
+    for waited_s in [0] * 5 + [ABSENCE_TIMEOUT_S] * 5:
         for key, machine in simulation.machines.items():
             if machine.is_up and (record := simulation.run_machine(*key)):
                 simulation.apply_record(record)
-        if simulation.cluster.resize and (record := simulation.plan_step(step_duration_s)):
-            assert step_duration_s
+        if simulation.cluster.resize and (record := simulation.plan_step(waited_s)):
+            assert waited_s
             simulation.apply_record(record)
     assert (simulation.cluster.configuration.generation == 1) == is_finished

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from collections.abc import Collection
 from contextlib import suppress
 
 import structlog
@@ -37,6 +38,7 @@ class ResizeDriver:
         self._context, self._logs, self._conversion = context, logs, conversion
         self._error = ""
         self._standby_lost_ids: frozenset[int] = frozenset()
+        self._seen_at: dict[int, float] = {}
 
     @property
     def error(self) -> str:
@@ -62,10 +64,12 @@ class ResizeDriver:
                     with suppress(UnavailableError):
                         await self.verify_generation()
                     if step_id:
-                        await self._advance_resize(time.monotonic() - started_at)
+                        await self._advance_resize(started_at)
                     await asyncio.sleep(HEARTBEAT_INTERVAL_S)
                 preparation.cancel()
             self._error = ""
+            if not step_id:
+                self._seen_at.clear()
 
     async def verify_generation(self) -> None:
         """Old disks with old node.toml files can be a quorum of an earlier generation, whose log has ended.
@@ -87,16 +91,30 @@ class ResizeDriver:
         resize = self._context.state.cluster.resize
         return (resize.step, resize.step_position) if resize else None
 
-    async def _advance_resize(self, step_duration_s: float) -> None:
+    async def _advance_resize(self, step_started_at: float) -> None:
         """The first node with a quorum does it. A second one at the same time does no harm."""
         context, peers = self._context, self._context.peers
         statuses = {index: status for index in range(MAX_NODE_COUNT) if (status := peers.get_status(index))}
+        waited_s = self._measure_wait_s(statuses, step_started_at)
         if next((index for index in statuses if statuses[index].has_quorum), None) != peers.node_index:
             return
-        if record := plan_step(context.state.cluster, statuses, step_duration_s):
+        if record := plan_step(context.state.cluster, statuses, waited_s):
             with suppress(UnavailableError, OutcomeUnknownError):
                 if (await context.ledger.commit(record)).verdict is Verdict.APPLIED:
                     _logger.info("resize_advanced", generation=record.generation, action=record.action)
+
+    def _measure_wait_s(self, reachable_nodes: Collection[int], step_started_at: float) -> float:
+        """Return `waited_s` of `plan_step`. A replaced node's machine changes with the step."""
+        resize, now = self._context.state.cluster.resize, time.monotonic()
+        if not resize or resize.step == "sealed":
+            return now - step_started_at
+        times = [step_started_at] * bool(resize.replaced_nodes)
+        for node in range(resize.target.node_count):
+            if node in reachable_nodes:
+                self._seen_at[node] = now
+            else:
+                times.append(self._seen_at.setdefault(node, now))
+        return now - max(times, default=now)
 
     async def _prepare_repeatedly(self) -> None:
         context = self._context

@@ -11,8 +11,8 @@ from fedkin.ledger.state import ClusterState
 
 MAX_SEALED_DURATION_S = 10.0
 """The old log stays this long for a node that has not applied the seal, which then needs a snapshot."""
-ABSENCE_TIMEOUT_S = 5.0
-"""Each step waits this long for an unreachable node, so that the target begins with all nodes if it can."""
+ABSENCE_TIMEOUT_S = 10.0
+"""Longer than a node's restart, so that the target begins with all its nodes if it can."""
 
 
 def check_invariants(cluster: ClusterState) -> None:
@@ -29,16 +29,19 @@ def check_invariants(cluster: ClusterState) -> None:
 
 
 def plan_step(
-    cluster: ClusterState, statuses: Mapping[int, PeerStatus], step_duration_s: float
+    cluster: ClusterState, statuses: Mapping[int, PeerStatus], waited_s: float
 ) -> ResizeStepRecord | None:
-    """Return the record to commit, or None to wait. `statuses` has the reachable nodes."""
+    """Return the record to commit, or None to wait. `statuses` has the reachable nodes.
+
+    `waited_s` is the time since the seal, or else since any unreachable node of the target was last seen.
+    """
     check_invariants(cluster)
     if not (resize := cluster.resize):
         return None
     target = resize.target
     sealed_nodes = [index for index, status in statuses.items() if status.generation == target.generation]
     if resize.step == "sealed":
-        is_waiting = len(sealed_nodes) < len(statuses) and step_duration_s < MAX_SEALED_DURATION_S
+        is_waiting = len(sealed_nodes) < len(statuses) and waited_s < MAX_SEALED_DURATION_S
         stopped_nodes = [index for index in sealed_nodes if index >= target.node_count]
         return (
             None
@@ -46,9 +49,7 @@ def plan_step(
             else ResizeStepRecord(target.generation, "finish", resize.step_position, stopped_nodes)
         )
     statuses = {index: status for index, status in statuses.items() if index < target.node_count}
-    action = _choose_action(
-        resize, list_converted_nodes(cluster), statuses, step_duration_s >= ABSENCE_TIMEOUT_S
-    )
+    action = _choose_action(resize, list_converted_nodes(cluster), statuses, waited_s >= ABSENCE_TIMEOUT_S)
     return action and ResizeStepRecord(target.generation, action, resize.step_position)
 
 
