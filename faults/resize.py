@@ -19,6 +19,7 @@ from faults.runner import HISTORY_NAME, NODE_SETTINGS, RECOVERY_TIMEOUT_S
 from faults.traffic import TrafficSettings, verify_durability
 from faults.workload import Workload
 from fedkin.client.admin.audit import iterate_fragment_reports
+from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.protocol.resize import ResizeStep
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -105,7 +106,13 @@ class ResizeRunner:
 
 
 def run_resizes(
-    directory: Path, node_counts: Sequence[int], settings: TrafficSettings, *, has_faults: bool, tls: bool
+    directory: Path,
+    node_counts: Sequence[int],
+    settings: TrafficSettings,
+    *,
+    has_faults: bool,
+    tls: bool,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
 ) -> Report:
     """Check the history of library clients. Each call of theirs that raises is an incident."""
     workload = Workload(settings.parameter_count)
@@ -165,7 +172,7 @@ def run_resizes(
         client_ids = [f"{settings.client_prefix}-{index}" for index in range(settings.client_count)]
         credentials = cluster.create_credentials(settings.federation, client_ids)
         fleet, runner = (
-            RecordingFleet(credentials, directory / "clients", workload),
+            RecordingFleet(credentials, directory / "clients", workload, timeout_s=timeout_s),
             ResizeRunner(cluster, settings.seed),
         )
         asyncio.run(run_traffic(fleet, runner))

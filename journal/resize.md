@@ -75,4 +75,15 @@ A node cannot rewrite its `node.toml`, which is read-only under systemd. It save
 
 ## Results
 
-RESULTS
+`python -m faults resize DIRECTORY SIZES`: library clients with TLS and 2,048 parameters, 8 to 10 syncs a second, on four cores that other tests also used. After each size a minority
+is wiped and every upload is read. One client syncs only before the first resize and after the last. Each row is one run. None violated a promise, and no `sync` raised.
+
+| Sizes | Faults | Syncs | Median | p99 | Longest |
+|---|---|---|---|---|---|
+| 1, 3, 5, 9, 15, 5 | The wipes | 2,211 | 0.08 s | 1.5 s | 4.3 s |
+| 1, 3, 5, 9, 5, 3, 1 | Also a minority in each step | 1,951 | 0.03 s | 0.23 s | 0.46 s |
+
+In the first row the resizes took 7.5, 7.3, 8.5, 22 and 7.7 s, mostly to start processes, and no sync during them took over 2.5 s. The three above 3 s met etcd elections while
+seven wiped nodes rejoined, at a load average of 170.
+
+`python -m faults run DIRECTORY --nodes 3 --resize-from 1 --faults 45` ran 47 faults on a resized cluster, with power cuts and a start from copies, without a violation.

@@ -88,7 +88,9 @@ def test_resize_outlives_the_command_and_a_machine_is_replaced(tmp_path, resourc
         ]
         fleet.sync_all()
         processes[1].kill()
-        assert all(1 in each.holders for each in fleet.list_reports()[: 2 * len(fleet.clients)])
+        wait_until(
+            lambda: all(1 in each.holders for each in fleet.list_reports()), "the new machine has all uploads"
+        )
         fleet.sync_all()
         fleet.audit_models()
 
