@@ -16,6 +16,7 @@ from fedkin.ledger.packing import pack_upload
 from fedkin.ledger.records import create_attempt_id, decode_entry, encode_entry, encode_record
 from fedkin.ledger.replacement_types import CopiedModel, ModelOrigin, PartitionChange, RollbackPoint
 from fedkin.ledger.replica import open_replica
+from fedkin.ledger.row_types import DIRECTORY_DTYPE
 from fedkin.ledger.state import ClientRow, Lifecycle, Model, Upload
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.archive import BackupProgress
@@ -40,6 +41,10 @@ def add_second_level(monkeypatch):
     """A `LevelRecord` stops a node of a release that lacks its level."""
     monkeypatch.setitem(levels.FORMATS_BY_LEVEL, 2, levels.FORMATS_BY_LEVEL[1])
     monkeypatch.setattr(levels, "MAX_LEVEL", 2)
+
+
+DIRECTORY_FIELDS = [name for name in DIRECTORY_DTYPE.names if not name.endswith("_address")]
+"""A restart derives them again, so a comparison reveals a rule that has left them outdated."""
 
 
 def mutate_value(generator, value):
@@ -257,6 +262,7 @@ def encode_state(state):
             replace(state.cluster, position=0, initial_chunks={}),
             federations,
             sorted(state.audit_log.rows.items()),
+            state.directory.rows[DIRECTORY_FIELDS].tolist(),
         ]
     )
 

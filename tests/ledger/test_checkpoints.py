@@ -8,6 +8,7 @@ import pytest
 
 from fedkin.attention.profiles import PROFILE_SIZE
 from fedkin.ledger.database import clients, snapshots
+from fedkin.ledger.database.tables import PAGE_BYTES
 from fedkin.ledger.records import CredentialChange, CredentialRecord, DeletionRecord, ErasureRecord
 from fedkin.ledger.state import create_state
 from fedkin.ledger.state_machine import StateMachine
@@ -15,6 +16,7 @@ from tests.ledger.records import PROFILE, LedgerDriver
 from tests.ledger.test_replica import open_replica
 
 CLIENT_IDS = [f"client-{index:04}" for index in range(600)]
+TABLE_LEAF_PAGE_TYPE = 13
 MAX_WAL_BYTES = 2**20
 """The rows of all clients take over 5 MiB."""
 
@@ -74,7 +76,11 @@ async def test_erasure_rewrites_only_its_client_and_leaves_none_of_its_bytes(tmp
     assert max(sizes) < MAX_WAL_BYTES
     content = read_files(path)
     assert not [each for client_id in erased_ids for each in patterns[client_id] if each in content]
-    assert patterns[CLIENT_IDS[1]][-1] in content
+    # SQLite leaves copies of moved rows only now and then, and only in the pages of its B-trees.
+    digest = patterns[CLIENT_IDS[1]][-1]
+    assert (
+        path.read_bytes()[path.read_bytes().index(digest) // PAGE_BYTES * PAGE_BYTES] != TABLE_LEAF_PAGE_TYPE
+    )
 
 
 async def test_deletion_takes_small_transactions_and_continues_after_a_restart(tmp_path):

@@ -1,5 +1,7 @@
 """A federation's phase, and what its backups, restores and moves record. Each operation can be retried."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from fedkin.ledger.records import BackupRecord, DeletionRecord, PhaseRecord
@@ -20,6 +22,8 @@ from fedkin.server.state.phases import (
 )
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.transfer.take_over import TakeOverService
+
+_CLIENTS_PER_STEP = 1024
 
 
 class LifecycleService:
@@ -89,8 +93,11 @@ class LifecycleService:
         federation = await self._admin.read_federation(name)
         if not (restore_point := federation.lifecycle.restore_point):
             return None
-        gaps = filter(None, map(_describe_restore_gap, federation.clients_by_index))
-        return RestoreReport(*restore_point, list(gaps))
+        gaps: list[RestoreGap] = []
+        for start in range(0, len(clients := federation.clients_by_index), _CLIENTS_PER_STEP):
+            gaps += filter(None, map(_describe_restore_gap, clients[start : start + _CLIENTS_PER_STEP]))
+            await asyncio.sleep(0)
+        return RestoreReport(*restore_point, gaps)
 
 
 def _complete_record(record: PhaseRecord, federation: Federation) -> PhaseRecord:
