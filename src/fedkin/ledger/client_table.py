@@ -1,6 +1,6 @@
 """The columns of one federation's clients: everything that a sync reads or writes."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +11,6 @@ from fedkin.ledger.row_types import (
     CLIENT_DTYPE,
     GROUP_SIZE,
     MODEL_ROW_DTYPE,
-    NEIGHBOR_GROUP_DTYPE,
     TABLE_HEADER_DTYPE,
     UPLOAD_ROW_DTYPE,
 )
@@ -37,10 +36,17 @@ _ORDINAL_WORD = get_offset("upload", "ordinal") // 8
 _HAS_UPLOAD_WORD = get_offset("upload", "federation_id") // 8
 _HAS_TOKEN_WORD = get_offset("has_token") // 8
 _MIN_BASE_VERSION_WORD = get_offset("min_base_version") // 8
-_GROUP_BYTES = NEIGHBOR_GROUP_DTYPE.itemsize
+_GROUP_BYTES = 8 * GROUP_SIZE
 _MAX_COPIED_CAPACITY = 2**14
 _LARGE_CAPACITY = 2**20
 """Pages take no memory until they are written. So a large table gets its final size, and never moves."""
+
+
+class NeighborGroup(NamedTuple):
+    """Each array has one row of `GROUP_SIZE` elements for each client."""
+
+    upload_ids: NDArray[np.int64]
+    weights: NDArray[np.float64]
 
 
 class ClientTable:
@@ -91,14 +97,19 @@ class ClientTable:
         """Return the index of a new client."""
         if (index := self.client_count) == len(self.rows):
             capacity = 2 * index if index < _MAX_COPIED_CAPACITY else max(2 * index, _LARGE_CAPACITY)
-            rows, *groups = (_copy_array(array, capacity) for array in (self.rows, *self.groups))
-            self._set_arrays(rows, groups)
+            groups = [
+                NeighborGroup(*(_copy_array(each, capacity) for each in group)) for group in self.groups
+            ]
+            self._set_arrays(_copy_array(self.rows, capacity), groups)
         self.client_count = self._header["client_count"] = index + 1
         return index
 
     def reserve_neighbors(self, neighbor_count: int) -> None:
         while len(self.groups) * GROUP_SIZE < neighbor_count:
-            self._set_arrays(self.rows, [*self.groups, np.zeros(len(self.rows), NEIGHBOR_GROUP_DTYPE)])
+            shape = len(self.rows), GROUP_SIZE
+            self._set_arrays(
+                self.rows, [*self.groups, NeighborGroup(np.zeros(shape, np.int64), np.zeros(shape))]
+            )
 
     def read_bytes(self, index: int, offset: int, size_bytes: int) -> bytes:
         start = index * ROW_BYTES + offset
@@ -124,21 +135,21 @@ class ClientTable:
         offset = index * ROW_BYTES + _NEIGHBOR_COUNT_OFFSET
         remaining_bytes = 8 * (self.data[offset] | self.data[offset + 1] << 8)
         upload_ids = weights = b""
-        start, middle = index * _GROUP_BYTES, index * _GROUP_BYTES + _GROUP_BYTES // 2
-        for group in self._group_data:
-            size_bytes = min(remaining_bytes, _GROUP_BYTES // 2)
-            upload_ids += group[start : start + size_bytes]
-            weights += group[middle : middle + size_bytes]
+        start = index * _GROUP_BYTES
+        for id_data, weight_data in self._group_data:
+            size_bytes = min(remaining_bytes, _GROUP_BYTES)
+            upload_ids += id_data[start : start + size_bytes]
+            weights += weight_data[start : start + size_bytes]
             remaining_bytes -= size_bytes
         return upload_ids, weights
 
     def write_neighbors(self, index: int, upload_ids: bytes, weights: bytes) -> None:
         self.reserve_neighbors(len(upload_ids) // 8)
-        start, size_bytes = index * _GROUP_BYTES, _GROUP_BYTES // 2
-        for group, offset in zip(self._group_data, range(0, len(upload_ids), size_bytes), strict=False):
-            part = slice(offset, offset + size_bytes)
-            data = upload_ids[part].ljust(size_bytes, b"\0") + weights[part]
-            group[start : start + len(data)] = data
+        start, offsets = index * _GROUP_BYTES, range(0, len(upload_ids), _GROUP_BYTES)
+        for (id_data, weight_data), offset in zip(self._group_data, offsets, strict=False):
+            size_bytes = min(len(upload_ids) - offset, _GROUP_BYTES)
+            id_data[start : start + size_bytes] = upload_ids[offset : offset + size_bytes]
+            weight_data[start : start + size_bytes] = weights[offset : offset + size_bytes]
 
     def store_profile(self, index: int, profile: bytes) -> None:
         """Call it with a valid profile, after the client's upload and credential are written."""
@@ -164,7 +175,7 @@ class ClientTable:
         counts = self.columns["model"]["neighbor_count"][start:stop].astype(np.int64)
         if not self.groups:
             return counts[:0], counts[:0]
-        matrix = np.hstack([group["upload_ids"][start : start + len(counts)] for group in self.groups])
+        matrix = np.hstack([group.upload_ids[start : start + len(counts)] for group in self.groups])
         is_used = np.arange(matrix.shape[1]) < counts[:, None]
         return matrix[is_used], np.repeat(np.arange(start, start + len(counts)), counts)
 
@@ -184,7 +195,7 @@ class ClientTable:
         indexes = start + np.flatnonzero(self.columns["model"]["federation_id"][start:])
         models = self.columns["model"][indexes]
         weights = np.column_stack(
-            [self.columns["self_weight"][indexes], *(group["weights"][indexes] for group in self.groups)]
+            [self.columns["self_weight"][indexes], *(group.weights[indexes] for group in self.groups)]
         )
         is_used = np.arange(weights.shape[1]) <= models["neighbor_count"][:, None]
         return models, self.list_neighbor_ids(start, self.client_count)[0], weights[is_used]
@@ -196,17 +207,18 @@ class ClientTable:
         self.change_sum = int(columns["changed_round_id"].sum())
         self.erased_indexes = set(np.flatnonzero(columns["erased_sequence"]).tolist())
 
-    def _set_arrays(self, rows: NDArray[np.void], groups: list[NDArray[np.void]]) -> None:
+    def _set_arrays(self, rows: NDArray[np.void], groups: list[NeighborGroup]) -> None:
         with WRITE_LOCK:
             self.rows, self.groups = rows, groups
             self.data: memoryview = rows.view(np.uint8).data
             self.words = self.data.cast("q")
-            self._group_data = [group.view(np.uint8).data for group in groups]
+            self._group_data = [[each.reshape(-1).view(np.uint8).data for each in group] for group in groups]
             self._header["clients_address"], self._header["group_count"] = rows.ctypes.data, len(groups)
-            self._header["group_addresses"][: len(groups)] = [group.ctypes.data for group in groups]
+            self._header["id_addresses"][: len(groups)] = [each.upload_ids.ctypes.data for each in groups]
+            self._header["weight_addresses"][: len(groups)] = [each.weights.ctypes.data for each in groups]
 
 
-def _copy_array(array: NDArray[np.void], capacity: int) -> NDArray[np.void]:
-    copy = np.zeros(capacity, array.dtype)
-    copy.view(np.uint8)[: array.nbytes] = array.view(np.uint8)
+def _copy_array(array: NDArray[Any], capacity: int) -> NDArray[Any]:
+    copy = np.zeros((capacity, *array.shape[1:]), array.dtype)
+    copy[: len(array)].view(np.uint8)[:] = array.view(np.uint8)
     return copy

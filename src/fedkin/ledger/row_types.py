@@ -57,8 +57,10 @@ CLIENT_DTYPE = np.dtype(
 
 MAX_NEIGHBOR_COUNT = 256
 GROUP_SIZE = 32
-NEIGHBOR_GROUP_DTYPE = np.dtype([("upload_ids", "<i8", GROUP_SIZE), ("weights", "<f8", GROUP_SIZE)])
-"""Consecutive neighbors of a client's current model."""
+"""The neighbors of the current models are stored in groups of this many.
+
+A group has one array for upload ids and one for weights, so that an erasure's scan reads no weights.
+"""
 TABLE_HEADER_DTYPE = np.dtype(
     [
         ("client_count", "<i8"),
@@ -68,7 +70,8 @@ TABLE_HEADER_DTYPE = np.dtype(
         ("clients_address", "<i8"),
         ("profile_header_address", "<i8"),
         ("group_count", "<i8"),
-        ("group_addresses", "<i8", MAX_NEIGHBOR_COUNT // GROUP_SIZE),
+        ("id_addresses", "<i8", MAX_NEIGHBOR_COUNT // GROUP_SIZE),
+        ("weight_addresses", "<i8", MAX_NEIGHBOR_COUNT // GROUP_SIZE),
     ]
 )
 DIRECTORY_DTYPE = np.dtype(

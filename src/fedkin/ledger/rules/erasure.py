@@ -92,16 +92,16 @@ def count_late_sketch(
         state.cluster.erasure_count += 1
 
 
-def find_current_inputs(federation: Federation, upload_ids: list[int]) -> list[int]:
-    """Return those of `upload_ids` that are an input of a current model."""
-    return sorted({upload_id for upload_id, _ in _find_uses(federation, upload_ids)})
+def find_current_inputs(federation: Federation, upload_ids: list[int], start: int, stop: int) -> set[int]:
+    """Return those of `upload_ids` that are an input of a current model in a range of clients."""
+    return {upload_id for upload_id, _ in _find_uses(federation, upload_ids, start, stop)}
 
 
 def _find_dependent_clients(federation: Federation, upload_ids: list[int]) -> list[Client]:
     """Return the clients whose current model has one of `upload_ids` as an input."""
-    indexes = {index for _, index in _find_uses(federation, upload_ids)}
+    indexes = {index for _, index in _find_uses(federation, upload_ids, 0, len(federation.clients))}
     return [federation.clients_by_index[index] for index in sorted(indexes)]
 
 
-def _find_uses(federation: Federation, upload_ids: list[int]) -> list[tuple[int, int]]:
-    return find_inputs(federation.table.header_address, np.array(sorted(upload_ids), np.int64))
+def _find_uses(federation: Federation, upload_ids: list[int], start: int, stop: int) -> list[tuple[int, int]]:
+    return find_inputs(federation.table.header_address, np.array(sorted(upload_ids), np.int64), start, stop)

@@ -16,7 +16,6 @@ from fedkin.ledger import row_types
 from fedkin.ledger.row_types import (
     GROUP_SIZE,
     MAX_NEIGHBOR_COUNT,
-    NEIGHBOR_GROUP_DTYPE,
     NO_MODEL,
     ROUND_NEIGHBOR_DTYPE,
     TABLE_HEADER_DTYPE,
@@ -74,8 +73,9 @@ _ROW_DTYPE = create_kernel_dtype(row_types.ROUND_ROW_DTYPE)
 _CLIENT_BYTES, _ROW_BYTES = _CLIENT_DTYPE.itemsize, _ROW_DTYPE.itemsize
 _NEIGHBOR_BYTES = ROUND_NEIGHBOR_DTYPE.itemsize
 _UPLOAD_OFFSET = _CLIENT_DTYPE.fields["upload"][1]  # type: ignore[index]
-_GROUP_BYTES = NEIGHBOR_GROUP_DTYPE.itemsize
+_GROUP_BYTES = 8 * GROUP_SIZE
 _FILTER_SIZE = 2**14
+_MAX_COMPARED_COUNT = 8
 _SKETCH_LIMIT = np.float32(2**51)
 
 
@@ -316,11 +316,12 @@ def _add_model(
     client["has_erased_input"] = 0
     _mark_changed(context, entry, table, client)
     for start in range(0, len(neighbors), GROUP_SIZE):
-        address = table["group_addresses"][start // GROUP_SIZE]
-        group = view_array(address, table["client_count"], NEIGHBOR_GROUP_DTYPE)[row["client_index"]]
+        group_index, offset = start // GROUP_SIZE, np.int64(row["client_index"]) * _GROUP_BYTES
+        group_ids = view_array(table["id_addresses"][group_index] + offset, GROUP_SIZE, np.int64)
+        group_weights = view_array(table["weight_addresses"][group_index] + offset, GROUP_SIZE, np.float64)
         for index in range(min(GROUP_SIZE, len(neighbors) - start)):
             upload_id = neighbors[start + index]["upload_id"]
-            group["upload_ids"][index], group["weights"][index] = upload_id, weights[1 + start + index]
+            group_ids[index], group_weights[index] = upload_id, weights[1 + start + index]
             if upload_id <= entry["scan_horizon"]:
                 flags |= HAS_SCANNED_INPUT
     return flags
@@ -352,17 +353,21 @@ def _store_profile(table: Any, client: Any, client_index: Any, profile_address: 
 
 
 @compile_short_kernel
-def find_inputs(header_address: int, sorted_ids: NDArray[np.int64]) -> list[tuple[int, int]]:
+def find_inputs(
+    header_address: int, sorted_ids: NDArray[np.int64], start: int, stop: int
+) -> list[tuple[int, int]]:
     """Return the upload id and the client index for each use of one of `sorted_ids` in a current model.
 
-    The first input counts too, since that of a copied model is another client's upload.
+    It scans the clients from `start` to below `stop`. The first input counts too, since that of a copied
+    model is another client's upload.
     """
     table, uses = view_array(header_address, 1, TABLE_HEADER_DTYPE)[0], []
     clients = view_array(table["clients_address"], table["client_count"], _CLIENT_DTYPE)
+    stop = min(stop, len(clients)) if len(sorted_ids) else 0
     may_match = np.zeros(_FILTER_SIZE, np.bool_)
     for upload_id in sorted_ids:
         may_match[upload_id & (_FILTER_SIZE - 1)] = True
-    for client_index in range(len(clients) if len(sorted_ids) else 0):
+    for client_index in range(start, stop):
         model = clients[client_index]["model"]
         upload_id = model["own_upload_id"]
         if (
@@ -371,11 +376,23 @@ def find_inputs(header_address: int, sorted_ids: NDArray[np.int64]) -> list[tupl
             and _search_sorted(sorted_ids, upload_id) >= 0
         ):
             uses.append((upload_id, client_index))
-        for group_index in range(table["group_count"]):
-            address = table["group_addresses"][group_index] + client_index * _GROUP_BYTES
-            upload_ids = view_array(address, GROUP_SIZE, np.int64)
-            for index in range(min(GROUP_SIZE, model["neighbor_count"] - group_index * GROUP_SIZE)):
-                upload_id = upload_ids[index]
-                if may_match[upload_id & (_FILTER_SIZE - 1)] and _search_sorted(sorted_ids, upload_id) >= 0:
+    for group_index in range(table["group_count"]):
+        all_ids = view_array(table["id_addresses"][group_index], stop * GROUP_SIZE, np.int64)
+        upload_ids = all_ids.reshape(stop, GROUP_SIZE)
+        for client_index in range(start, stop):
+            if len(sorted_ids) <= _MAX_COMPARED_COUNT:  # Unlike lookups in the filter, this vectorizes.
+                match_count = 0
+                for other_index in range(len(sorted_ids)):
+                    for index in range(GROUP_SIZE):
+                        match_count += upload_ids[client_index, index] == sorted_ids[other_index]
+                if not match_count:
+                    continue
+            for index in range(GROUP_SIZE):
+                upload_id = upload_ids[client_index, index]
+                if (
+                    may_match[upload_id & (_FILTER_SIZE - 1)]
+                    and group_index * GROUP_SIZE + index < clients[client_index]["model"]["neighbor_count"]
+                    and _search_sorted(sorted_ids, upload_id) >= 0
+                ):
                     uses.append((upload_id, client_index))
     return uses

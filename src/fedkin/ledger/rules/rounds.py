@@ -181,7 +181,7 @@ def check_placements(state: LedgerState, placements: list[tuple[int, dict[int, i
 def compile_round_kernels() -> None:
     apply_round(create_state(1), Changes(), RoundRecord([], 0.0, b"", b"", b"", b""))
     table = ClientTable("", 1)
-    find_inputs(table.header_address, np.zeros(0, np.int64))
+    find_inputs(table.header_address, np.zeros(0, np.int64), 0, 0)
 
 
 def _prepare_row(

@@ -30,6 +30,7 @@ from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import compute_counter_floor, get_time_ms, was_restored
 
 MAX_CLIENTS_PER_FEDERATION = 1_000_000
+_CLIENTS_PER_STEP = 2**17
 _EARLIEST_TIME_MS = 0
 """Of an enrollment during a suspension. It must not replace a credential that the backup merely lacks."""
 _TOKEN_HASH_PATTERN = re.compile(r"[0-9a-f]{64}")
@@ -195,7 +196,11 @@ class CredentialService:
             )
         # The client is revoked, and no new model takes its uploads, or the federation is suspended, and a new
         # model takes only its latest one.
-        return find_current_inputs(federation, upload_ids[:-1]) + upload_ids[-1:]
+        input_ids: set[int] = set()
+        for start in range(0, len(federation.clients), _CLIENTS_PER_STEP):
+            input_ids |= find_current_inputs(federation, upload_ids[:-1], start, start + _CLIENTS_PER_STEP)
+            await asyncio.sleep(0)
+        return sorted(input_ids) + upload_ids[-1:]
 
     def list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation
