@@ -1,4 +1,4 @@
-"""The PyTorch adapter and the store agent move to a larger shape."""
+"""The adapters and the store agent move to a larger shape."""
 
 import os
 
@@ -7,6 +7,7 @@ import polars as pl
 import torch
 
 from fedkin.client.credentials import save_credentials
+from fedkin.client.jax import JaxAdapter
 from fedkin.client.pytorch import TorchAdapter, export_parameters
 from fedkin.forecast.model import get_product_capacity
 from tests.client.fixtures import create_federation, single_node
@@ -53,6 +54,23 @@ def test_restarted_torch_program_keeps_its_trained_rows_and_local_tensors(single
     np.testing.assert_array_equal(
         federation.get_upload(2)["embedding.weight"][5:], initial["embedding.weight"][5:] + 1
     )
+
+
+def test_restarted_jax_program_keeps_its_trained_rows_and_counter(single_node, create_federation):
+    old = {"embedding": np.zeros((5, 4), np.float32)}
+    new = {"embedding": np.full((8, 4), 7, np.float32), "head": np.full(4, 9, np.float32)}
+    counter = {"step": np.array(0, np.int32)}
+    federation = create_federation(single_node, old)
+    with federation.create_client() as client:
+        JaxAdapter(client, old | counter).sync({"embedding": old["embedding"] + 1, "step": np.int32(3)})
+    single_node.admin.extend_federation(federation.name, new)
+    (client := federation.create_client()).select_shape(new)
+    adapter = JaxAdapter(client, new | counter)
+    tree = adapter.get_parameters()
+    assert tree["embedding"][:, 0].tolist() == [1] * 5 + [7] * 3
+    assert (tree["head"][0], tree["step"]) == (9, 3)
+    tree = adapter.sync(tree | {"head": tree["head"] + 1})
+    assert (tree["head"][0], tree["step"], adapter.model.version) == (10, 3, 2)
 
 
 def test_agent_shares_products_beyond_the_first_capacity_beside_one_with_the_earlier_catalog(store):
