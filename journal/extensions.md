@@ -54,6 +54,15 @@ On 9 nodes a mixed blend doubles the cost, since the coordinator fetches whole i
 
 Earlier uploads pull the new part toward its initial values, so the first client of a group gains little. It is still better off than alone, and the others lose nothing.
 
+## Under faults
+
+`python -m faults run DIRECTORY --no-isolate --only kill --only pause --only wipe --extension-count N`, under the default rule. No run had disk or network faults.
+
+| Nodes | Encoding | `--extension-count` | Faults | Syncs | Violations | Late syncs |
+|---|---|---|---|---|---|---|
+| 5 | `int8` | 6 | 12 | 1,729 | 0 | 0 |
+| 7 | `float32` | 4 | 18 | 851 | 0 | 0 |
+
 ## Smaller decisions
 
 - **The shape of an upload is one byte of its attempt id,** valid from the log position of the first extension. No row, column or history page changes.
