@@ -12,7 +12,7 @@ from typing import TypeVar
 import numpy as np
 
 from faults.replacement_checker import ReplacementHistory, Rollback, Sync, check_replacements
-from fedkin import Client, FedkinError, ModelReplacedError, NotFoundError
+from fedkin import Client, ConflictError, ExpiredError, FedkinError, ModelReplacedError, NotFoundError
 from fedkin.client.admin.audit import audit_model
 from fedkin.testing.local_cluster import LocalCluster
 
@@ -56,7 +56,8 @@ def _retry_call(call: Callable[..., T], *arguments: object, **options: object) -
         try:
             return call(*arguments, **options)
         except FedkinError as error:
-            if not error.is_retryable or time.monotonic() > deadline:
+            is_restored = type(error) is ConflictError and "restored" in str(error)
+            if not (error.is_retryable or is_restored) or time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
 
@@ -149,9 +150,12 @@ class _Fleet:
         )
         for client_id in client_ids or list(self._partitions):
             status = _retry_call(admin.get_client_status, FEDERATION, client_id)
-            versions_since = range(versions[client_id] + 1, status.version + 1)
-            copies = [version for version in versions_since if self._record_copy(client_id, version)]
-            self.history.rollbacks.append(Rollback(client_id, round_id, chosen_s, copies))
+            versions_since, copies = range(versions[client_id] + 1, status.version + 1), set[int]()
+            for ordered_versions in (versions_since, reversed(versions_since)):  # A restore leaves a gap.
+                with contextlib.suppress(ExpiredError):
+                    copies.update(each for each in ordered_versions if self._record_copy(client_id, each))
+                    break
+            self.history.rollbacks.append(Rollback(client_id, round_id, chosen_s, sorted(copies)))
 
     def _record_copy(self, client_id: str, version: int) -> bool:
         """Audit the version if it is a copy, and record it with its source."""

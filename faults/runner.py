@@ -125,8 +125,13 @@ class EpisodeRunner:
 
     def _resume_federation(self) -> None:
         admin, name = self._cluster.admin, self._writer.header.federation
+
+        def resume_federations() -> None:
+            for each in sorted({name, *admin.get_cluster_status().suspended_federations}):
+                admin.resume_federation(each, confirm=each)
+
         self._wait_until("suspend the federation", lambda: admin.get_phase(name).phase != "suspended")
-        self._wait_until("resume the federation", lambda: admin.resume_federation(name, confirm=name))
+        self._wait_until("resume the federations", resume_federations)
 
     def _describe_cluster_problem(self) -> object:
         for index in range(self._node_count):
