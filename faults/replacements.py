@@ -14,6 +14,8 @@ import numpy as np
 from faults.replacement_checker import ReplacementHistory, Rollback, Sync, check_replacements
 from fedkin import Client, ConflictError, ExpiredError, FedkinError, ModelReplacedError, NotFoundError
 from fedkin.client.admin.audit import audit_model
+from fedkin.client.http.event_loop import run_blocking
+from fedkin.client.http.transport import Request
 from fedkin.testing.local_cluster import LocalCluster
 
 T = TypeVar("T")
@@ -45,7 +47,7 @@ def run_replaced_federation(cluster: LocalCluster, client_count: int, seed: int)
                 fleet.should_stop_clients.set()
         for future in fleet.futures:
             future.result()
-    violations = [*check_replacements(fleet.history), *fleet.read_back()]
+    violations = list(check_replacements(fleet.history))
     print(fleet.history.describe_counts())
     assert not violations, "\n".join(violations[:20])
 
@@ -95,17 +97,6 @@ class _Fleet:
             if self.should_stop_operator.is_set():
                 return
 
-    def read_back(self) -> Iterator[str]:
-        for sync in self.history.syncs:
-            try:
-                _retry_call(self._admin.get_upload, FEDERATION, sync.client_id, sync.sequence)
-            except NotFoundError:
-                if sync.model:
-                    yield f"upload {sync.sequence} of {sync.client_id} was acknowledged, and is lost"
-            else:
-                if not sync.model:
-                    yield f"upload {sync.sequence} of {sync.client_id} was refused, and is applied"
-
     def _run_client(self, client: Client, seed: int) -> None:
         generator, client_id = np.random.default_rng(seed), client.credentials.client_id
         with client:
@@ -122,6 +113,21 @@ class _Fleet:
                 self.history.syncs.append(
                     Sync(client_id, sequence, base_version, start_s, time.time(), result)
                 )
+            self._read_back(client)
+
+    def _read_back(self, client: Client) -> None:
+        """Each acknowledged upload must exist, and no refused one."""
+        client_id = client.credentials.client_id
+        for sync in [each for each in self.history.syncs if each.client_id == client_id]:
+            request = Request(
+                "GET", f"/v1/federations/{FEDERATION}/clients/{client_id}/uploads/{sync.sequence}"
+            )
+            try:
+                _retry_call(lambda each: run_blocking(client.transport.send(each, lambda _: None)), request)
+            except NotFoundError:
+                assert not sync.model, f"{sync} was acknowledged, and is lost"
+            else:
+                assert sync.model, f"{sync} was refused, and is applied"
 
     def _wait_for_syncs(self) -> None:
         """Return once each client has completed a sync that began after this call."""
