@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 import safetensors.numpy
 
@@ -151,10 +152,13 @@ def test_node_that_has_missed_the_extension_calls_no_upload_invalid(create_feder
         assert [each.result().status for each in responses] == [503, 503]
 
 
-def test_resize_from_one_node_converts_every_shape(create_federation):
+def test_resize_converts_every_shape_and_admits_an_extension(create_federation):
     with LocalCluster(1, node_settings={"client_rate_per_s": 10_000}) as cluster:
         fleet = Fleet(create_federation(cluster, create_parameters(0), encoding="int8", **EQUAL_WEIGHTS))
-        cluster.resize(3)
+        cluster.begin_resize(3)
+        cluster.admin.extend_federation(fleet.name, {**create_parameters(2), "late": np.ones(5, np.float32)})
+        fleet.sync_all(cluster)
+        cluster.finish_resize()
         check_durability(cluster)
         cluster.kill_node(0)
         cluster.wait_until_ready()
