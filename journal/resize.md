@@ -63,6 +63,7 @@ It still needs that node up for one sync. In the first run a cached header hid t
 | Found by | Defect |
 |---|---|
 | Counting the error events of a run that had passed | A node that joined a single node saw that all N - 1 = 0 peers had a history gap, and closed its own without copying. The scenario now fails on that event |
+| A run from 15 to 5 nodes with two of the five down | Clients cut their list to twice the new node count, and so kept ten removed nodes and no remaining one. Four syncs took 15 s. Healthy endpoints are now never dropped |
 | Reading the users of the log | The purge chose its method by the log's class, and used absolute positions. After the change it would never have finished on one node |
 | The simulation of the steps | An upload that commits at a take-over can count the old machine. If its other holder is wiped then, the new machine finds it lost, and the switch would erase the last copy. A replacement that finds a new loss now suspends the resize |
 | Reading | An import named no layout, so after a seal its holders would have been checked against the wrong grid |

@@ -28,6 +28,12 @@ def test_endpoints_are_learned_only_on_a_direct_route_to_all_nodes(known, respon
     assert merge_endpoints(known, len(known), responder, healthy) == expected
 
 
+def test_resize_adds_endpoints_and_never_drops_a_healthy_one():
+    assert merge_endpoints([A], 3, A, [A, B]) == [B, A]
+    removed = [f"https://removed-{index}:7400" for index in range(12)]
+    assert merge_endpoints([*removed, A, B, C], 3, A, [A, C]) == [*removed[:4], A, C]
+
+
 def test_client_keeps_working_after_its_last_known_address_is_gone(tmp_path):
     workload = Workload(100)
     with LocalCluster(3) as cluster, reserve_port() as first, reserve_port() as second:

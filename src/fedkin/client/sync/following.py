@@ -64,7 +64,9 @@ def merge_endpoints(known: list[str], node_count: int, responder: str, healthy: 
         return known
     if len(healthy) == node_count:
         return known if set(known) == set(healthy) else healthy
-    return [*(url for url in healthy if url not in known), *known][: 2 * node_count]
+    # After a resize to fewer nodes, most of `known` can be removed ones.
+    kept = {*healthy, *[url for url in known if url not in healthy][: 2 * node_count - len(healthy)]}
+    return [*(url for url in healthy if url not in known), *(url for url in known if url in kept)]
 
 
 def check_tls_kept(old_urls: list[str], new_urls: list[str]) -> None:
