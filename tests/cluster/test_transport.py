@@ -22,6 +22,7 @@ from fedkin.cluster.network import tls, transport
 from fedkin.cluster.network.endpoint import MAX_UNAUTHENTICATED_COUNT
 from fedkin.cluster.network.frames import FrameKind, encode_frame
 from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
+from fedkin.cluster.network.silence import SilenceLimit
 from fedkin.testing import LocalCluster
 
 
@@ -208,10 +209,11 @@ async def test_silent_peer_is_dead_after_five_ticks_and_alive_with_its_next_hear
     async with start_peers(configs) as (first, second):
         await wait_until(lambda: first.is_alive(1))
         link, subscribers, second._subscribers = first._links[1], second._subscribers, set()
-        link.read_heartbeats()
+        link.read_heartbeats(SilenceLimit())
+        limit = SilenceLimit()
         while link.silent_tick_count < 5:
             assert first.is_alive(1)
-            link.read_heartbeats()
+            link.read_heartbeats(limit)
         assert not first.is_alive(1)
         second._subscribers = subscribers
         await wait_until(lambda: first.is_alive(1))

@@ -109,3 +109,14 @@ def test_models_do_not_wait_for_the_catch_up_of_a_stand_in():
             wait_until(lambda: client.send("GET").status == 200, "the other nodes have a quorum")
             for client in clients:
                 assert client.send("GET", "/model").status == 200
+
+
+def test_healthy_holders_that_decline_are_asked_again_before_the_stand_ins():
+    command = create_patched_command("import fedkin.server.timeouts as module\nmodule.STAND_IN_DELAY_S = 60")
+    with LocalCluster(7, node_command=command) as cluster:
+        save_upload(client := enroll_client(cluster))
+        cluster.wait_until_ready()
+        with inject_fault(cluster, [1, 3, 5], "decline_blends"):
+            assert client.send("GET", "/model").status != 200
+        wait_for_model(client)
+        assert read_metrics(cluster)["fedkin_stand_in_blends_total"] == 0

@@ -68,6 +68,10 @@ ORDERS = {
         ["LATE_BLEND_DELAY_S", "FAILURE_TIMEOUT_S"],
         "UPLOAD_TIMEOUT_S",
     ),
+    "stand-ins are asked before a blend gives up its declined rows": (
+        ["STAND_IN_DELAY_S"],
+        "TRANSFER_TIMEOUT_S",
+    ),
     "a late model outlasts its client's retries": (["CLIENT_TIMEOUT_S"], "LATE_MODEL_RETENTION_S"),
     "the largest upload does not expire": (
         ["TRANSFER_TIMEOUT_S", "MAX_TRANSFER_TIME_S", "COMMIT_TIMEOUT_S"],

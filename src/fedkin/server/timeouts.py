@@ -17,7 +17,7 @@ IN_FLIGHT_TIMEOUT_S = HEARTBEAT_INTERVAL_S * 2
 ISOLATED_READ_TIMEOUT_S = HEARTBEAT_INTERVAL_S * 2
 """Without a quorum of peers a read barrier almost certainly fails, so a stale read waits only this long."""
 FAILURE_TIMEOUT_S = HEARTBEAT_INTERVAL_S * DEAD_TICK_COUNT
-"""After this time a silent node is unreachable, and a node that has not taken a frame is behind."""
+"""After this time a node that has not taken a frame is behind, and a silent one can be unreachable."""
 MAX_ROUND_INTERVAL_S = FAILURE_TIMEOUT_S / 2
 """The longest that an upload waits for others to share its round."""
 UPLOAD_TIMEOUT_S = REFUSAL_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S
@@ -26,6 +26,8 @@ TRANSFER_TIMEOUT_S = UPLOAD_TIMEOUT_S / 2
 """For the nodes to store a round, or to return fragments."""
 LATE_BLEND_DELAY_S = FAILURE_TIMEOUT_S * 2
 """This long after its start, a durable round commits its uploads without their models."""
+STAND_IN_DELAY_S = FAILURE_TIMEOUT_S * 3
+"""A healthy holder that declines is asked again for this long. Its frame is probably only late."""
 BLEND_TIMEOUT_S = UPLOAD_TIMEOUT_S * 2
 """For the holders to blend a round, whose inputs may all be on a slow disk."""
 LATE_MODEL_RETENTION_S = REFUSAL_TIMEOUT_S * 4

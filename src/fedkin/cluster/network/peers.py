@@ -15,6 +15,7 @@ from fedkin.cluster.network.channel import Channel
 from fedkin.cluster.network.endpoint import Endpoint
 from fedkin.cluster.network.frames import FrameKind, encode_frame, receive_frame, send_buffers
 from fedkin.cluster.network.round_trips import RoundTrips
+from fedkin.cluster.network.silence import DEAD_TICK_COUNT, SilenceLimit
 from fedkin.cluster.network.transport import (
     Handler,
     Handlers,
@@ -28,12 +29,12 @@ from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.protocol.schema import Buffer, Bytes, view_bytes
 from fedkin.protocol.supervision import start_supervised_task
 
-__all__ = ["Call", "GenerationPeers", "PeerError", "PeerStatus", "Peers"]
+__all__ = ["DEAD_TICK_COUNT", "Call", "GenerationPeers", "PeerError", "PeerStatus", "Peers"]
 
 HEARTBEAT_INTERVAL_S = 0.1
 # Missed heartbeats are counted in local ticks, not in time, so a stall of this node marks no peer dead.
-DEAD_TICK_COUNT = 5
-# After a partition TCP may wait long before it retransmits, so a silent link is replaced.
+# After a partition TCP may wait long before it retransmits, so a silent link is replaced. That ends all its
+# calls, so it waits at least twice the `SilenceLimit`.
 RECONNECT_TICK_COUNT = 20
 # A running node is reachable again after this, even if its link had to be replaced.
 _RETURN_TICK_COUNT = 2 * RECONNECT_TICK_COUNT
@@ -122,18 +123,21 @@ class _Link(OutboundConnection):
     heartbeats: Channel | None = None
     status: PeerStatus | None = None
     silent_tick_count = 0
+    _has_heartbeat = False
     _unread = b""
 
-    def read_heartbeats(self) -> None:
+    def read_heartbeats(self, limit: SilenceLimit) -> None:
         self.silent_tick_count += 1
         if self.heartbeats:
             self._unread += self.heartbeats.receive_now()
         while len(self._unread) >= (end := 4 + int.from_bytes(self._unread[:4])):
             self.status = msgspec.msgpack.decode(self._unread[4:end], type=PeerStatus)
+            limit.record_gap(self.silent_tick_count * self._has_heartbeat)
+            self._has_heartbeat = True
             self._unread, self.silent_tick_count = self._unread[end:], 0
-        if self.silent_tick_count >= DEAD_TICK_COUNT:
+        if self.silent_tick_count >= limit.tick_count:
             self.status = None
-        if self.silent_tick_count >= RECONNECT_TICK_COUNT:
+        if self.silent_tick_count >= max(RECONNECT_TICK_COUNT, 2 * limit.tick_count):
             self.close()
 
 
@@ -153,6 +157,7 @@ class Peers:
         self._inbound: dict[int, InboundConnection] = {}
         self._subscribers: set[Channel] = set()
         self._reachable: set[int] = set()
+        self._silence_limit = SilenceLimit()
         self._unreachable_tick_counts = [0] * MAX_NODE_COUNT
         self._tasks: set[asyncio.Task[Any]] = set()
         self.register_channel("requests", self._serve_requests)
@@ -307,6 +312,7 @@ class Peers:
                 self._send_heartbeats()
             except Exception as error:
                 self._endpoint.log_failure(self.node_index, error)
+            self._silence_limit.record_tick()
             for node_index in range(self.linked_count):
                 if node_index != self.node_index:
                     self._maintain_link(node_index)
@@ -336,7 +342,7 @@ class Peers:
         link = self._links.get(node_index)
         try:
             if link and link.is_open:
-                link.read_heartbeats()
+                link.read_heartbeats(self._silence_limit)
             else:
                 link = self._links[node_index] = _Link(self._loop)
                 self._endpoint.start_thread(node_index, self._run_link, node_index, link)

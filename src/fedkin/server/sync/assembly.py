@@ -30,6 +30,7 @@ from fedkin.server.timeouts import (
     BLEND_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
     MIN_HEDGE_DELAY_S,
+    STAND_IN_DELAY_S,
     TRANSFER_TIMEOUT_S,
     UPLOAD_TIMEOUT_S,
     extend_timeout_s,
@@ -193,7 +194,7 @@ class Assembly:
                         self._send_request(each, nodes[0], statuses[nodes[0]], now)
                     elif self._needs_stand_ins(each, statuses, now):
                         self._call_stand_ins(each)
-                if each.pending_nodes or self._awaits_stand_ins(each, now):
+                if self._expects_reply(each, statuses, now):
                     timeouts_s.append(each.late_at - now if now < each.late_at else HEARTBEAT_INTERVAL_S)
         return min([*timeouts_s, HEARTBEAT_INTERVAL_S]) if timeouts_s else None
 
@@ -208,10 +209,23 @@ class Assembly:
             and node not in each.requested_nodes
         ]:
             return sorted(nodes, key=lambda node: self._rank_node(node, statuses[node]))
-        if self.is_shared or not (each.pending_nodes or self._awaits_stand_ins(each, now)):
+        if self.is_shared or not self._expects_reply(each, statuses, now):
             return []
         # The pending nodes may hang, and a node that has declined may have caught up since.
         return [node for node in each.replied_at if node in statuses and self._may_repeat(each, node, now)]
+
+    def _expects_reply(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> bool:
+        is_awaited = self._awaits_stand_ins(each, now) or self._awaits_holder(each, statuses, now)
+        return is_awaited or bool(each.pending_nodes)
+
+    def _awaits_holder(self, each: _Slice, statuses: dict[int, PeerStatus], now: float) -> bool:
+        """Whether a healthy holder has declined. Stand-ins would add disk reads to a load that delays it."""
+        if self.is_shared or len(self._slices) == 1 or self._lost_ids:
+            return False
+        return now < self._started_at + STAND_IN_DELAY_S and any(
+            status.is_repaired and not (status.has_disk_fault or status.is_read_stalled)
+            for status in filter(None, map(statuses.get, each.replied_at))
+        )
 
     def _may_repeat(self, each: _Slice, node: int, now: float) -> bool:
         replied_at = each.replied_at[node]
@@ -223,6 +237,7 @@ class Assembly:
             len(self._slices) == 1
             or _STAND_INS in each.pending_nodes
             or (self.is_shared and each.requested_nodes)
+            or self._awaits_holder(each, statuses, now)
         ):
             return False
         if _STAND_INS in each.requested_nodes:
