@@ -1,6 +1,6 @@
 """Offers a multiple of a cluster's capacity for a minute, with a TLS handshake for each attempt.
 
-All nodes share the first core, and the generators get the others. The peak is the best of three closed loops.
+All nodes share --server-cores, and the generators get the others. The peak is the best of three closed loops.
 After the overload a light load goes on until the backlog has ended, and then the best loop runs again,
 which shows a drift of the machine. Goodput is also given per second of the nodes' CPU time.
 
@@ -34,7 +34,8 @@ from fedkin.client.http.transport import Request, Transport
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
 
-CLIENT_COUNT = 2000
+CLIENT_COUNT = 30_000
+"""Each sync has a new client. Of two in a backlog, the overtaken one would cost a blend from the disk."""
 SMALL_CLIENT_COUNT = 10
 SETTLING_TIME_S = 3.0
 PEAK_CONCURRENCIES = (36, 120, 300)
@@ -128,16 +129,20 @@ def print_latencies(name: str, samples: list[Sample]) -> None:
 @click.option("--parameters", "parameter_count", default=52_500)
 @click.option("--duration", "duration_s", default=60.0)
 @click.option("--small-federations", "small_count", default=0)
-def main(factor: float, node_count: int, parameter_count: int, duration_s: float, small_count: int) -> None:
-    server_core, *generator_cores = sorted(os.sched_getaffinity(0))
+@click.option("--server-cores", "core_count", default=1)
+def main(
+    factor: float, node_count: int, parameter_count: int, duration_s: float, small_count: int, core_count: int
+) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    server_cores, generator_cores = ",".join(map(str, cores[:core_count])), cores[core_count:]
     os.sched_setaffinity(0, generator_cores)
-    command = ["taskset", "--cpu-list", str(server_core), sys.executable, "-m", "fedkin"]
+    command = ["taskset", "--cpu-list", server_cores, sys.executable, "-m", "fedkin"]
     count = len(generator_cores)
     with (
         multiprocessing.Pool(
             count + 1, os.setsid
         ) as pool,  # The scheduler shares cores equally between sessions.
-        LocalCluster(node_count, tls=True, node_command=command) as cluster,
+        LocalCluster(node_count, tls=True, node_command=command, archive=None) as cluster,
     ):
 
         def enroll_clients(name: str, client_count: int) -> list[Credentials]:
@@ -158,6 +163,7 @@ def main(factor: float, node_count: int, parameter_count: int, duration_s: float
             cpu_s = get_cpu_s(cluster) - start_cpu_s
             samples = list(itertools.chain(*results.get()))
             done = sum(sample.is_complete and start_time < sample.end_time < end_time for sample in samples)
+            clients[:] = clients[len(samples) % CLIENT_COUNT :] + clients[: len(samples) % CLIENT_COUNT]
             rate_per_s = done / (end_time - start_time)
             print(f"{name}: {rate_per_s:.0f} syncs/s, {done / cpu_s:.0f} per CPU second", flush=True)
             return samples, end_time, rate_per_s, done / cpu_s
