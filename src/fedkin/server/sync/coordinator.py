@@ -20,6 +20,7 @@ from fedkin.server.sync.links import SLOT_ROUND_TRIP_S, Links
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.sync.round import RoundResult, SeparateBlend, record_phase, run_round
+from fedkin.server.sync.round_gate import RoundGate
 from fedkin.server.sync.round_queue import RoundQueue, RoundRows, get_row_cost
 from fedkin.server.sync.round_record import commit_round
 from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
@@ -62,6 +63,7 @@ class Coordinator:
         self._has_full_round = asyncio.Future[bool]()
         self._tasks = asyncio.TaskGroup()
         self._round_count = 0
+        self._gate: RoundGate | None = None
         self._round_credit, self._credited_at = 0.0, 0.0
         self._round_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
         self._blend_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "separate-blend")
@@ -71,6 +73,8 @@ class Coordinator:
         async with self._tasks:
             self._tasks.create_task(self._deadlines.run())
             while await self._has_change.wait():
+                if self._gate:
+                    await self._gate.wait_until_open()
                 if not (task := self._start_round()):
                     self._has_change.clear()
                 elif not self._queue.has_rows(includes_uploads=True):
@@ -134,7 +138,10 @@ class Coordinator:
         self._queue.max_timely_count = max_count
         rows = self._queue.take_rows(includes_uploads=self._round_count < max_count)
         self._round_count += bool(rows.uploads)
-        return self._tasks.create_task(self._finish_round(rows)) if rows.cost else None
+        if not rows.cost:
+            return None
+        self._gate = RoundGate()
+        return self._tasks.create_task(self._finish_round(rows, self._gate))
 
     async def _collect_rows(self, previous_round: asyncio.Task[None]) -> None:
         """Return once the next round is full, or else after the interval and the previous round.
@@ -161,17 +168,18 @@ class Coordinator:
             )
         self._round_credit, self._credited_at = 1.0, time.monotonic()
 
-    async def _finish_round(self, rows: RoundRows) -> None:
+    async def _finish_round(self, rows: RoundRows, gate: RoundGate) -> None:
         _ROUND_SIZE.observe(len(rows.uploads))
         try:
             result = await asyncio.get_running_loop().run_in_executor(
-                self._round_executor, run_round, self._context, self._links, rows.uploads, rows.reads
+                self._round_executor, run_round, self._context, self._links, rows.uploads, rows.reads, gate
             )
         except Exception as error:
             result = RoundResult([], [])
             _fail_uploads(rows.uploads, error)
             for read in rows.reads:
                 self.blends.finish_blend(read, UnavailableError(str(error)), is_late=False)
+        gate.open()
         self._round_count -= bool(rows.uploads)
         self._deadlines.durable_at = max(self._deadlines.durable_at, result.durable_at)
         self._deliver_models(result.models)

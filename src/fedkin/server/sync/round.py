@@ -27,6 +27,7 @@ from fedkin.server.sync.links import Links
 from fedkin.server.sync.mixed_assembly import MixedAssembly, split_mixed_rows
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import ModelDraft, plan_blend
+from fedkin.server.sync.round_gate import RoundGate
 from fedkin.server.sync.shared_blends import PendingBlend
 from fedkin.server.sync.store_frames import StoredValue
 from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S, MIN_HEDGE_DELAY_S
@@ -48,10 +49,15 @@ class RoundResult(NamedTuple):
 
 
 def run_round(
-    context: NodeContext, links: Links, uploads: list[PendingUpload], reads: list[PendingBlend]
+    context: NodeContext,
+    links: Links,
+    uploads: list[PendingUpload],
+    reads: list[PendingBlend],
+    gate: RoundGate,
 ) -> RoundResult:
     """Store and blend the rows of any federations in one round trip."""
     started_at, start_position = time.monotonic(), context.state.cluster.position
+    start_cpu_s = time.thread_time()
     late_at = started_at + LATE_BLEND_DELAY_S
     features = _inspect_uploads(context, uploads)
     nodes, assembly = list(context.peers.get_serving_nodes()), None
@@ -65,6 +71,7 @@ def run_round(
         if rows:
             assembly = Assembly(context, links, rows, targets)
             assembly.send_requests()
+        gate.record_preparation(time.monotonic() - started_at - (time.thread_time() - start_cpu_s))
         started_at = record_phase("prepare", started_at)
         placements = distribution.wait_until_durable() if distribution else None
     except UploadRefusedError as error:
