@@ -18,7 +18,6 @@ from fedkin.storage.segments import Entries, Segment, open_direct
 MAX_SEGMENT_BYTES = 128 * 2**20
 MAX_UNSYNCED_BYTES = 8704 * 2**10
 """A larger batch is synced in parts, so that a slow disk shows progress and a hanging one does not."""
-_AMPLE_BYTES, _MAX_CAPACITY_AGE_S = 2**31, 0.25
 
 
 class DiskSpace:
@@ -41,14 +40,8 @@ class DiskSpace:
         """How many bytes of new fragments fit. Compaction may also use the reserve."""
         return self._capacity_bytes - self.size_bytes
 
-    def refresh_capacity(self) -> None:
-        """Like `measure_capacity`, unless other files cannot have used up the space since its last call."""
-        if self.available_bytes < _AMPLE_BYTES or time.monotonic() - self._measured_at > _MAX_CAPACITY_AGE_S:
-            self.measure_capacity()
-
     def measure_capacity(self) -> None:
         """Account for the other files on the disk."""
-        self._measured_at = time.monotonic()
         statistics = os.statvfs(self.directory)
         usable_bytes = statistics.f_bavail * statistics.f_frsize - self.reserve_bytes + self.size_bytes
         if statistics.f_files and not statistics.f_favail:  # No inode is left for the next segment.

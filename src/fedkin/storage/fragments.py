@@ -216,7 +216,7 @@ class FragmentStore:
     def _append_batch(self, batch: RecordBatch, predecessors: Entries | None) -> None:
         if self._stop_reason:
             raise StoreClosedError(self._stop_reason)
-        (space := self.space).refresh_capacity()
+        (space := self.space).measure_capacity()
         if predecessors is None and batch.size_bytes > space.available_bytes:
             raise DiskFullError(
                 f"no disk space for records of {batch.size_bytes} bytes: segments hold {space.size_bytes} "
