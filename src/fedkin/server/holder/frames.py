@@ -46,6 +46,13 @@ class BlendRows(NamedTuple):
     inputs: Uploads
     weights: NDArray[np.float64]
 
+    def select_rows(self, rows: list[int]) -> "BlendRows":
+        """`rows` are in ascending order."""
+        is_selected = np.zeros(len(self.input_counts), bool)
+        is_selected[rows] = True
+        is_input = is_selected.repeat(self.input_counts)
+        return BlendRows(self.input_counts[rows], self.inputs[is_input], self.weights[is_input])
+
     def list_complete_rows(self, states: Bytes) -> list[int]:
         data = states.tobytes()
         if data.count(0) == len(data):

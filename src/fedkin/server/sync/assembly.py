@@ -6,7 +6,7 @@ import math
 import random
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -39,6 +39,8 @@ from fedkin.server.timeouts import (
 
 _STAND_INS = -1
 """The stand-ins of a slice count as one more node."""
+_MAX_SEPARATED_COUNT = 2
+"""If a holder leaves more federations open, asking the next holder costs less than separating them."""
 
 _BLEND_RETRIES = Counter(
     "fedkin_blend_retries", "Further requests for a blend, after a holder declined or was late.", ["cause"]
@@ -115,6 +117,8 @@ class Assembly:
             self._payloads = [np.empty(size, np.uint8) for size in sizes]
             self._payload_addresses = np.array(list(map(get_address, self._payloads)), np.int64)
             self._started_at = self._blended_at = time.monotonic()
+            if len(self._open_indexes) < len(self._slices):
+                self._lagging_at = self._started_at + UPLOAD_TIMEOUT_S
             self._request_open_slices()
 
     def wait_for_replies(self, deadline: float = math.inf) -> bool:
@@ -157,16 +161,30 @@ class Assembly:
         ]
 
     def split_open_rows(self) -> list["Assembly"]:
-        """Call it after `join_slices`."""
+        """Call it after `join_slices`. The slices that are blended already are not requested again."""
         sources = zip(*(each.addresses for each in self._slices), strict=True)
-        rows = [row for row, addresses in zip(self.rows, sources, strict=True) if not all(addresses)]
-        return separate_rows(self._context, self._links, rows, self._nodes) if self.is_shared else []
+        open_rows = [row for row, addresses in enumerate(sources) if self.is_shared and not all(addresses)]
+        assemblies = []
+        for _, group in itertools.groupby(open_rows, lambda row: self.rows[row].runtime):
+            rows = list(group)
+            assembly = Assembly(self._context, self._links, [self.rows[row] for row in rows], self._nodes)
+            if assembly._configuration is self._configuration:
+                assembly._adopt_slices(self, rows)
+            assemblies.append(assembly)
+        return assemblies
 
     def set_upload_ids(self, upload_ids: dict[bytes, int]) -> None:
         """Name the round's uploads, by attempt id, after their commit. A holder needs that to copy one."""
         inputs = self._arrays.inputs
         for index in np.flatnonzero(inputs["upload_id"] == 0):
             inputs["upload_id"][index] = upload_ids.get(inputs["key"][index].tobytes(), 0)
+
+    def _adopt_slices(self, source: "Assembly", rows: list[int]) -> None:
+        self._reply_buffers += source._reply_buffers
+        for each, blended in zip(self._slices, source._slices, strict=True):
+            each.addresses = [blended.addresses[row] for row in rows]
+            if all(each.addresses):
+                self._open_indexes.remove(each.index)
 
     def _get_timeout_s(self) -> float:
         """A holder gets the time to read all inputs, unless the blend is open because another declined."""
@@ -191,7 +209,8 @@ class Assembly:
                 each.pending_nodes &= {*statuses, _STAND_INS}
                 if not each.pending_nodes or now >= min(each.late_at, self._lagging_at):
                     if nodes := self._list_candidates(each, statuses, now):
-                        self._send_request(each, nodes[0], statuses[nodes[0]], now)
+                        if not each.pending_nodes or self._links.try_hedge(now):
+                            self._send_request(each, nodes[0], statuses[nodes[0]], now)
                     elif self._needs_stand_ins(each, statuses, now):
                         self._call_stand_ins(each)
                 if self._expects_reply(each, statuses, now):
@@ -261,9 +280,14 @@ class Assembly:
 
     def _send_request(self, each: _Slice, node: int, status: PeerStatus, now: float) -> None:
         outputs: tuple[Integers, Any]
+        columns, arrays = [self._federation_ids, self._shape_indexes, self._slice_sizes], self._arrays
+        rows = [row for row, address in enumerate(each.addresses) if not address]
+        if len(rows) < len(self.rows):
+            columns, arrays = [column[rows] for column in columns], arrays.select_rows(rows)
         if each.requested_nodes:
             _BLEND_RETRIES.labels("late" if each.pending_nodes else "declined").inc()
-            outputs = allocate_outputs(self._slice_sizes)
+        if each.requested_nodes or arrays is not self._arrays:
+            outputs = allocate_outputs(columns[2])
         else:
             outputs = self._payload_addresses + each.index * self._slice_sizes, self._payloads
         for late_node in each.pending_nodes - {_STAND_INS}:
@@ -274,10 +298,8 @@ class Assembly:
         # A node whose reads hang answers at once if it has the inputs in memory, and otherwise never.
         each.late_at = now + get_hedge_delay_s(0.0 if status.is_read_stalled else typical_latency_s)
         prefix = self._configuration.layout_tag, each.index, not self.is_shared
-        request = BlendRequest(
-            *prefix, self._federation_ids, self._shape_indexes, self._slice_sizes, self._arrays, *outputs
-        )
-        on_reply = functools.partial(self._record_reply, each, node, request)
+        request = BlendRequest(*prefix, columns[0], columns[1], columns[2], arrays, *outputs)
+        on_reply = functools.partial(self._record_reply, each, node, rows, request)
         call = Call(request, on_reply, lambda: self.is_finished or each.index not in self._open_indexes, now)
         self._links.blends[node].submit_call(call, self._queue_key)
 
@@ -295,16 +317,19 @@ class Assembly:
             )
             first_row += len(rows)
 
-    def _record_reply(self, each: _Slice, node: int, request: BlendRequest, states: Bytes | None) -> None:
+    def _record_reply(
+        self, each: _Slice, node: int, rows: list[int], request: BlendRequest, states: Bytes | None
+    ) -> None:
+        """`rows` are the assembly's indexes of the request's rows."""
         with self._lock:
             if self.is_finished or each.index not in self._open_indexes:
                 return
             if states is not None:
-                rows = self._arrays.list_complete_rows(states)
-                self._record_slices(each, 0, rows, request.outputs, request.buffers)
-                if len(rows) < len(self.rows):
+                complete_rows = request.rows.list_complete_rows(states)
+                self._record_slices(each, rows, complete_rows, request.outputs, request.buffers)
+                if len(complete_rows) < len(rows):
                     self._lost_ids.update(
-                        self._arrays.inputs["upload_id"][states == InputState.LOST].tolist()
+                        request.rows.inputs["upload_id"][states == InputState.LOST].tolist()
                     )
             self._finish_request(each, node)
             if each.index in self._open_indexes:
@@ -318,25 +343,34 @@ class Assembly:
                 return
             if reply:
                 rows = arrays.list_complete_rows(reply.states)
-                self._record_slices(each, first_row, rows, get_row_addresses(reply.slices), reply)
+                self._record_slices(
+                    each, range(first_row, len(self.rows)), rows, get_row_addresses(reply.slices), reply
+                )
             each.stand_in_call_count -= 1
             if not each.stand_in_call_count:
                 self._finish_request(each, _STAND_INS)
 
     def _record_slices(
-        self, each: _Slice, first_row: int, rows: list[int], outputs: Integers, buffers: Any
+        self, each: _Slice, own_rows: Sequence[int], rows: list[int], outputs: Integers, buffers: Any
     ) -> None:
-        if rows := [row for row in rows if not each.addresses[first_row + row]]:
+        """`rows` index `outputs`, and `own_rows`, which has the assembly's index of each."""
+        if rows := [row for row in rows if not each.addresses[own_rows[row]]]:
             self._reply_buffers.append(buffers)
             addresses = outputs.tolist()
             for row in rows:
-                each.addresses[first_row + row] = addresses[row]
+                each.addresses[own_rows[row]] = addresses[row]
 
     def _finish_request(self, each: _Slice, node: int) -> None:
-        """A shared assembly asks another holder only if most of its rows are open."""
+        """A shared assembly asks another holder only if most rows or several federations are open."""
         each.pending_nodes.discard(node)
         each.replied_at[node] = now = time.monotonic()
-        if each.addresses.count(0) <= self.is_shared * len(self.rows) // 2:
+        runtimes = [
+            row.runtime for row, address in zip(self.rows, each.addresses, strict=True) if not address
+        ]
+        if (
+            len(runtimes) <= self.is_shared * len(self.rows) // 2
+            and len(set(runtimes)) <= _MAX_SEPARATED_COUNT
+        ):
             self._open_indexes.remove(each.index)
             self._blended_at = now
             delay_s = UPLOAD_TIMEOUT_S + get_hedge_delay_s(now - self._started_at)

@@ -38,7 +38,9 @@ round. Each `SLOT_ROUND_TRIP_S` to the farthest zone adds one."""
 _MAX_ROUND_CREDIT = 4
 """A token bucket: after a quiet period this many rounds start without an interval."""
 _MAX_THREAD_COUNT = 128
-"""Of the rounds, and again of the separate blends. Threads start on demand."""
+"""Of the rounds. Threads start on demand."""
+MAX_SEPARATE_BLENDS = 32
+"""Further ones wait for a thread. No round starts meanwhile, so admission refuses what cannot be blended."""
 
 _ROUND_SIZE = Histogram(
     "fedkin_round_uploads", "Uploads in each round of this node.", buckets=(1, 2, 4, 8, 16)
@@ -66,7 +68,8 @@ class Coordinator:
         self._gate: RoundGate | None = None
         self._round_credit, self._credited_at = 0.0, 0.0
         self._round_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
-        self._blend_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "separate-blend")
+        self._blend_executor = ThreadPoolExecutor(MAX_SEPARATE_BLENDS, "separate-blend")
+        self._separate_count = 0
 
     async def run(self) -> None:
         """Start rounds while rows wait."""
@@ -134,6 +137,8 @@ class Coordinator:
 
     def _start_round(self) -> asyncio.Task[None] | None:
         """Return None if every row waits for a running round or blend."""
+        if self._separate_count > MAX_SEPARATE_BLENDS:
+            return None
         max_count = MAX_RUNNING_ROUNDS + int(max(self._context.peers.round_trips_s) // SLOT_ROUND_TRIP_S)
         self._queue.max_timely_count = max_count
         rows = self._queue.take_rows(includes_uploads=self._round_count < max_count)
@@ -188,6 +193,7 @@ class Coordinator:
             rows.blending_runtimes.remove(assembly.rows[0].runtime)
             separate_waiters |= {row.waiter for row in assembly.rows}
             self._tasks.create_task(self._finish_separate_blend(assembly, result.placements, result.late_at))
+        self._separate_count += len(result.separate_blends)
         self._queue.finish_blends(rows.blending_runtimes)
         self._has_change.set()
         await self._commit_uploads(
@@ -202,6 +208,7 @@ class Coordinator:
         runtime, loop = assembly.rows[0].runtime, asyncio.get_running_loop()
         uploads = [row.waiter for row in assembly.rows if isinstance(row.waiter, PendingUpload)]
         models = loop.run_in_executor(self._blend_executor, _complete_blend, assembly)
+        models.add_done_callback(self._count_finished_blend)
         await asyncio.wait([models], timeout=late_at - time.monotonic())
         self._has_change.set()
         if models.done():
@@ -220,6 +227,10 @@ class Coordinator:
         for row, model in await models:
             self.blends.finish_blend(own_blends.get(row.waiter, row.waiter), model, is_late=True)
         self._queue.finish_blends([runtime], is_late=True)
+        self._has_change.set()
+
+    def _count_finished_blend(self, models: object) -> None:
+        self._separate_count -= 1
         self._has_change.set()
 
     def _deliver_models(self, models: list[tuple[BlendRow, ModelBytes | FedkinError]]) -> None:

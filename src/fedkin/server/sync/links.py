@@ -25,6 +25,10 @@ STORE_CHANNEL_COUNT = 2
 """One frame travels while the previous one is written."""
 SLOT_ROUND_TRIP_S = 0.02
 """A channel has one call in flight, so each multiple of this in a round trip adds `thread_count` channels."""
+MAX_RUNNING_KEYS = 4
+"""Federations with a call in progress on one link. It bounds a node's threads and channels."""
+_HEDGE_BURST, _HEDGES_PER_S = 20, 10
+"""A token bucket. A few hedges make the next rounds avoid a late node. Under overload every node is late."""
 _SMOOTHING_COUNT = 8
 SHARED_QUEUE_KEY = -1
 """The queue of the requests for several federations. That of one federation's blends has its id."""
@@ -46,11 +50,15 @@ class _CallQueue:
     key: int
     calls: deque[Call] = field(default_factory=deque)
     thread_count: int = 0
+    is_waiting: bool = False
     running_start_times: list[float] = field(default_factory=list)
 
 
 class Link:
-    """Each queue key has up to `thread_count` calls in progress, so no key waits for another one."""
+    """Each queue key has up to `thread_count` calls in progress.
+
+    The shared key waits for no other, and the others take turns beyond `MAX_RUNNING_KEYS`.
+    """
 
     def __init__(
         self, peers: Peers, holder: FrameHandler, node: int, name: str, thread_count: int = 1
@@ -63,6 +71,8 @@ class Link:
         self._name = name
         self._idle_channels: list[Channel] = []
         self._queues: dict[int, _CallQueue] = {}
+        self._waiting_queues: deque[_CallQueue] = deque()
+        self._running_key_count = 0
         self._max_thread_count = thread_count
         self._idle_thread_count = 0
         self._wakeups: queue.SimpleQueue[_CallQueue] = queue.SimpleQueue()
@@ -79,12 +89,16 @@ class Link:
         with self._lock:
             if not (call_queue := self._queues.get(queue_key)):
                 call_queue = self._queues[queue_key] = _CallQueue(queue_key)
+                if queue_key != SHARED_QUEUE_KEY:
+                    call_queue.is_waiting = self._running_key_count >= MAX_RUNNING_KEYS
+                    self._running_key_count += not call_queue.is_waiting
+                    self._waiting_queues += [call_queue] * call_queue.is_waiting
             while call_queue.calls and call_queue.calls[0].is_obsolete():
                 call_queue.calls.popleft()
             call_queue.calls.append(call)
             # A node that a resize adds has no round trip yet.
             factor = 1 + sum(self._peers.round_trips_s[self._node : self._node + 1]) // SLOT_ROUND_TRIP_S
-            if call_queue.thread_count >= factor * self._max_thread_count:
+            if call_queue.is_waiting or call_queue.thread_count >= factor * self._max_thread_count:
                 return
             call_queue.thread_count += 1
             has_idle_thread = self._idle_thread_count > 0
@@ -94,19 +108,37 @@ class Link:
         self._wakeups.put(call_queue)
 
     def _run_calls(self) -> None:
-        while call_queue := self._wakeups.get():
-            while self._run_next_call(call_queue):
-                pass
+        while True:
+            call_queue: _CallQueue | None = self._wakeups.get()
+            while call_queue:
+                self._run_next_call(call_queue)
+                call_queue = self._choose_next_queue(call_queue)
 
-    def _run_next_call(self, call_queue: _CallQueue) -> bool:
-        """Return False if `call_queue` is empty, after which this thread is idle."""
+    def _choose_next_queue(self, call_queue: _CallQueue) -> _CallQueue | None:
+        """Return None if this thread is idle now."""
+        with self._lock:
+            is_limited = call_queue.key != SHARED_QUEUE_KEY
+            if call_queue.calls and not (is_limited and self._waiting_queues):
+                return call_queue
+            call_queue.thread_count -= 1
+            if not call_queue.thread_count:
+                if call_queue.calls:
+                    call_queue.is_waiting = True
+                    self._waiting_queues.append(call_queue)
+                else:
+                    del self._queues[call_queue.key]
+                if is_limited and self._waiting_queues:
+                    call_queue = self._waiting_queues.popleft()
+                    call_queue.is_waiting, call_queue.thread_count = False, 1
+                    return call_queue
+                self._running_key_count -= is_limited
+            self._idle_thread_count += 1
+            return None
+
+    def _run_next_call(self, call_queue: _CallQueue) -> None:
         with self._lock:
             if not call_queue.calls:
-                call_queue.thread_count -= 1
-                self._idle_thread_count += 1
-                if not call_queue.thread_count:
-                    del self._queues[call_queue.key]
-                return False
+                return
             call = call_queue.calls.popleft()
         if not call.is_obsolete():
             call_queue.running_start_times.append(call.started_at)
@@ -115,7 +147,6 @@ class Link:
             latency_s = min(time.monotonic() - call.started_at, self.latency_s + FAILURE_TIMEOUT_S)
             self.latency_s += (latency_s - self.latency_s) / _SMOOTHING_COUNT
             call.on_reply(reply)
-        return True
 
     def _send_request(self, request: StoreRequest | BlendRequest) -> Any:
         try:
@@ -163,6 +194,8 @@ class Links:
         ]
         self._blend_latencies_s: dict[int, float] = {}
         self._blended_late_at = [-math.inf] * MAX_NODE_COUNT
+        self._hedges_refilled_at = 0.0
+        self._hedge_lock = threading.Lock()
 
     def get_store_latencies_s(self) -> tuple[float, ...]:
         """Return 0 for a node that has not been called yet."""
@@ -191,6 +224,13 @@ class Links:
         typical_s = self.get_typical_blend_latency_s(queue_key)
         change_s = min(latency_s - typical_s, FAILURE_TIMEOUT_S)
         self._blend_latencies_s[queue_key] = typical_s + change_s / _SMOOTHING_COUNT
+
+    def try_hedge(self, now: float) -> bool:
+        """Return whether a blend may be requested from a further node while the first is pending."""
+        with self._hedge_lock:
+            if is_allowed := self._hedges_refilled_at - now < _HEDGE_BURST / _HEDGES_PER_S:
+                self._hedges_refilled_at = max(self._hedges_refilled_at, now) + 1 / _HEDGES_PER_S
+        return is_allowed
 
     def record_late_blend(self, node: int) -> None:
         self._blended_late_at[node] = time.monotonic()

@@ -30,7 +30,12 @@ from fedkin.server.sync.plan import ModelDraft, plan_blend
 from fedkin.server.sync.round_gate import RoundGate
 from fedkin.server.sync.shared_blends import PendingBlend
 from fedkin.server.sync.store_frames import StoredValue
-from fedkin.server.timeouts import IN_FLIGHT_TIMEOUT_S, LATE_BLEND_DELAY_S, MIN_HEDGE_DELAY_S
+from fedkin.server.timeouts import (
+    IN_FLIGHT_TIMEOUT_S,
+    LATE_BLEND_DELAY_S,
+    MIN_HEDGE_DELAY_S,
+    TRANSFER_TIMEOUT_S,
+)
 
 PHASE_DURATION = Summary("fedkin_round_phase_seconds", "Time of this node's rounds in each phase.", ["phase"])
 SeparateBlend = Assembly | MixedAssembly
@@ -84,7 +89,8 @@ def run_round(
     durable_at = record_phase("store", started_at)
     late_at = max(late_at, durable_at + IN_FLIGHT_TIMEOUT_S)
     models, separate_blends = _collect_models(assembly, late_at) if assembly else ([], [])
-    record_phase("blend", durable_at)
+    # Rows that were separated for a missing input get the time of a disk read before their commit.
+    late_at = max(late_at, record_phase("blend", durable_at) + IN_FLIGHT_TIMEOUT_S)
     return RoundResult(
         models,
         [*separate_blends, *mixed_blends],
@@ -151,9 +157,12 @@ def _list_blend_rows(uploads: Iterable[PendingUpload], reads: list[PendingBlend]
 def _collect_models(
     assembly: Assembly, late_at: float
 ) -> tuple[list[tuple[BlendRow, ModelBytes | FedkinError]], list[Assembly]]:
-    """The blend of one federation may wait for a disk, so it soon leaves the round's slot to the others."""
+    """The blend of one federation may wait for a disk, so it soon leaves the round's slot to the others.
+
+    A shared one is late only under overload. Separating it would add load, so it keeps the slot for longer.
+    """
     if assembly.is_shared:
-        assembly.wait_for_replies(late_at)
+        assembly.wait_for_replies(late_at + TRANSFER_TIMEOUT_S - LATE_BLEND_DELAY_S)
     elif not assembly.wait_for_replies(time.monotonic() + MIN_HEDGE_DELAY_S / 2):
         return [], [assembly]
     return assembly.join_slices(), assembly.split_open_rows()
