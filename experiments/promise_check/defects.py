@@ -10,7 +10,7 @@ import sys
 
 import msgspec
 
-from fedkin.attention import Attention
+from fedkin.attention import attention
 from fedkin.client.http import exchange
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.rules import retention
@@ -18,6 +18,7 @@ from fedkin.protocol.errors import UploadRefusedError
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.operations import models, service
 from fedkin.server.state.federations import FederationRegistry
+from fedkin.server.sync import round as sync_round
 from fedkin.server.sync.coordinator import Coordinator
 from tests.faults import broken_node
 
@@ -107,13 +108,14 @@ def update_initial_parameters():
 
 def choose_one_neighbor_less():
     """The neighbor is dropped before the weights get their count."""
-    select = Attention.select_neighbors_batch
+    select = attention.select_round_neighbors
 
-    def select_fewer(attention, *arguments, **options):
-        attention.settings = msgspec.structs.replace(attention.settings, neighbor_count=31)
-        return select(attention, *arguments, **options)
+    def select_fewer(batches):
+        for each in batches:
+            each.attention.settings = msgspec.structs.replace(each.attention.settings, neighbor_count=31)
+        return select(batches)
 
-    Attention.select_neighbors_batch = select_fewer
+    attention.select_round_neighbors = sync_round.select_round_neighbors = select_fewer
 
 
 DEFECTS = {

@@ -26,11 +26,11 @@ MEASURED_UPLOAD_COUNT = 3200
 class TimedRule:
     """Replaces the compiled rule, and times it also on no requests, which gives the cost of the call."""
 
-    def __call__(self, table, requests, sketches, *arguments):
+    def __call__(self, requests, sketches, *arguments):
         start = time.thread_time()
-        result = _apply_adaptive_rule(table, requests, sketches, *arguments)
+        result = _apply_adaptive_rule(requests, sketches, *arguments)
         middle = time.thread_time()
-        _apply_adaptive_rule(table, requests[:0], sketches[:0], *arguments)
+        _apply_adaptive_rule(requests[:0], sketches[:0], *arguments)
         self.call_s = time.thread_time() - middle
         self.compiled_s = middle - start - self.call_s
         return result

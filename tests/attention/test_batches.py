@@ -2,11 +2,13 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from fedkin.attention import SKETCH_SIZE, Attention
+from fedkin.attention import SKETCH_SIZE, Attention, SelectionBatch, select_round_neighbors
+from fedkin.attention import attention as attention_module
 from fedkin.attention.sketch import MAX_SKETCH_MAGNITUDE
 from tests.attention.fleet import AttentionDriver, compute_upload_profile, draw_groups
 
@@ -32,6 +34,29 @@ def test_batch_equals_single_calls(rule, client_count):
     assert all(selection.neighbors for selection in selections[:5])
     assert selections[5] == ([], [1.0], compute_upload_profile(attention, 0, sketches[5]), b"")
     assert attention.select_neighbors_batch([], []) == []
+
+
+def test_round_of_many_federations_equals_single_calls_and_calls_the_rule_once(monkeypatch):
+    settings = [{}, {"neighbor_count": 3}, {"weighting_rule": "fedamp"}, {"client_sizes": {"2": 50.0}}, {}]
+    batches = []
+    for client_count, each in zip([20, 700, 9, 30, 40], settings, strict=True):
+        driver, sketches = create_driver(client_count, **each)
+        batches.append(
+            SelectionBatch(driver.attention, [3, 7, 900], [sketches[3], None, sketches[5]], [True] * 3, None)
+        )
+    for client_index in range(0, 40, 3):
+        driver.attention.table.set_partition(client_index, "other")
+    second_reader = Attention(driver.attention.settings, driver.sketcher, table=driver.attention.table)
+    batches.append(SelectionBatch(second_reader, [2000], [sketches[1]], [True], None))
+    expected = [
+        list(map(each.attention.select_neighbors, each.client_indexes, each.sketches)) for each in batches
+    ]
+    monkeypatch.setattr(
+        attention_module, "_apply_adaptive_rule", rule := Mock(wraps=attention_module._apply_adaptive_rule)
+    )
+    assert select_round_neighbors(batches) == expected
+    assert all(selections[0].neighbors for selections in expected)
+    assert rule.call_count == 1
 
 
 @pytest.mark.parametrize("rule", ["adaptive", "fedaghn"])

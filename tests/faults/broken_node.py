@@ -6,7 +6,7 @@ import sys
 
 from msgspec.structs import replace
 
-from fedkin.attention import Attention, Selection
+from fedkin.attention import Attention, Selection, attention
 from fedkin.attention.table import UPLOAD_SIZE
 from fedkin.cli import main
 from fedkin.ledger.rules import rounds
@@ -65,7 +65,7 @@ def blend_with_equal_weights() -> None:
 
 def remove_neighbors(change_weights) -> None:
     """Shorten each selection to the length of `change_weights(weights)`, as a node might for a late input."""
-    select = Attention.select_neighbors_batch
+    select = attention.select_round_neighbors
 
     def shorten_selection(selection: Selection) -> Selection:
         if not selection.neighbors:
@@ -78,8 +78,8 @@ def remove_neighbors(change_weights) -> None:
             neighbor_uploads=selection.neighbor_uploads[: kept.stop * UPLOAD_SIZE],
         )
 
-    Attention.select_neighbors_batch = lambda *arguments, **options: [
-        shorten_selection(selection) for selection in select(*arguments, **options)
+    attention.select_round_neighbors = sync_round.select_round_neighbors = lambda batches: [
+        list(map(shorten_selection, selections)) for selections in select(batches)
     ]
 
 

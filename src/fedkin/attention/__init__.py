@@ -1,6 +1,12 @@
 """Who learns from whom: sketches, neighbor search and weights. No module here performs I/O."""
 
-from fedkin.attention.attention import Attention, Selection, compile_attention_kernels
+from fedkin.attention.attention import (
+    Attention,
+    Selection,
+    SelectionBatch,
+    compile_attention_kernels,
+    select_round_neighbors,
+)
 from fedkin.attention.settings import validate_settings
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch, Sketcher
 
@@ -8,8 +14,10 @@ __all__ = [
     "SKETCH_SIZE",
     "Attention",
     "Selection",
+    "SelectionBatch",
     "Sketch",
     "Sketcher",
     "compile_attention_kernels",
+    "select_round_neighbors",
     "validate_settings",
 ]

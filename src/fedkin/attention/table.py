@@ -162,6 +162,12 @@ class ProfileTable:
             finally:
                 self._release_arrays()
 
+    def describe_arrays(self) -> tuple[int, int, int, int, int]:
+        """Return the arguments of `view_table`. They are valid while the caller holds the table."""
+        members, ranges = self.arrays.members, self.arrays.member_ranges
+        addresses = (members.ctypes.data, ranges.ctypes.data) if len(members) else (0, 0)
+        return self.header_address, len(self.uploads), len(members), *addresses
+
     def get_profile(self, client_index: int) -> bytes:
         """Return the latest profile, or zeros, without waiting for a reader."""
         with WRITE_LOCK:
@@ -254,8 +260,26 @@ def fold_sketch(sketch: Sketch) -> Float32Array:
 
 
 @numba.njit(inline="always")
-def view_array(address: int, count: int, dtype: Any) -> Any:
-    return numba.carray(convert_to_pointer(np.intp(address)), count, dtype)  # type: ignore[attr-defined]
+def view_array(address: int, shape: int | tuple[int, ...], dtype: Any) -> Any:
+    return numba.carray(convert_to_pointer(np.intp(address)), shape, dtype)  # type: ignore[attr-defined]
+
+
+@compile_kernel
+def view_table(
+    header_address: int, row_count: int, member_count: int, members_address: int, ranges_address: int
+) -> TableArrays:
+    """So one call of a kernel can read any number of tables."""
+    header = view_array(header_address, 1, _HEADER_DTYPE)[0]
+    return TableArrays(
+        view_array(header["rows"], row_count, PROFILE_DTYPE),
+        view_array(header["ordinals"], row_count, np.int64),
+        view_array(header["is_eligible"], row_count, np.bool_),
+        view_array(header["codes"], (row_count // CODE_BLOCK_SIZE, CODE_SIZE, CODE_BLOCK_SIZE), np.float32),
+        view_array(header["recent_uploads"], (RECENT_UPLOAD_COUNT, 2), np.int64),
+        view_array(header["totals"], 1, _TOTALS_DTYPE),
+        view_array(members_address, member_count, np.int64),
+        view_array(ranges_address, (member_count, 2), np.int64),
+    )
 
 
 @compile_short_kernel

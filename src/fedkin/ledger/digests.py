@@ -18,6 +18,8 @@ _DIGEST_BYTES = 16
 _STATE_DIGEST_BYTES = 32
 """This size shows that a digest covers the state already."""
 _MAX_RECENT_COUNT = 16_384
+_HASH_STEP_BYTES = 1024
+"""From 2,048 bytes on, `blake3` releases the GIL, for which the event loop would then wait."""
 
 
 class RecentDigests:
@@ -48,7 +50,10 @@ class RecentDigests:
             ]
             counters = (cluster.position, cluster.last_upload_id, cluster.attempt_horizon)
             data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results))
-            cluster.digest = blake3.blake3(data).digest(len(cluster.digest) or _DIGEST_BYTES)
+            hasher = blake3.blake3()
+            for start in range(0, len(data), _HASH_STEP_BYTES):
+                hasher.update(data[start : start + _HASH_STEP_BYTES])
+            cluster.digest = hasher.digest(len(cluster.digest) or _DIGEST_BYTES)
         self._by_position[cluster.position] = cluster.digest
         if len(self._by_position) > _MAX_RECENT_COUNT:
             self._by_position.popitem(last=False)

@@ -9,7 +9,8 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.ledger.database import Database, create_checkpoint
+from fedkin.ledger.database import Database
+from fedkin.ledger.database.checkpoints import begin_checkpoint
 from fedkin.ledger.database.clients import ClientCopy, copy_client
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
@@ -85,17 +86,17 @@ class Replica:
             clients = await self._copy_changed_clients()
             if self.state.cluster.position == self._checkpoint_position:
                 return True
-            checkpoint = create_checkpoint(self.state, self._unsynced, clients)
-            attempt_horizon = self.state.cluster.attempt_horizon
+            finish_checkpoint = begin_checkpoint(self.state, self._unsynced, clients)
+            position, attempt_horizon = self.state.cluster.position, self.state.cluster.attempt_horizon
             try:
-                await asyncio.to_thread(self.database.write_checkpoint, checkpoint)
+                await asyncio.to_thread(lambda: self.database.write_checkpoint(finish_checkpoint()))
             except sqlite3.OperationalError as error:
                 if not is_disk_full(error) or self._unsynced.count_uploads() > MAX_UNSYNCED_UPLOADS:
                     raise
                 _logger.warning("checkpoint_failed", cause=str(error))
                 return False
             self._unsynced = Changes()
-            self._checkpoint_position, self.synced_attempt_horizon = checkpoint.position, attempt_horizon
+            self._checkpoint_position, self.synced_attempt_horizon = position, attempt_horizon
             return True
 
     async def _copy_changed_clients(self) -> list[ClientCopy]:

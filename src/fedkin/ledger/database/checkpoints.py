@@ -1,7 +1,7 @@
 """Converts the state to rows and back."""
 
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,7 +20,7 @@ from fedkin.ledger.database.tables import (
     FederationRow,
     write_format_version,
 )
-from fedkin.ledger.history.update import HistoryUpdate, create_history_update
+from fedkin.ledger.history.update import HistoryUpdate, add_history_rows, create_history_update
 from fedkin.ledger.levels import check_level
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import (
@@ -50,20 +50,27 @@ class Checkpoint(NamedTuple):
     removed_audit_ids: list[int]
 
 
-def create_checkpoint(
-    state: LedgerState, changes: Changes, clients: list[ClientCopy] | None = None
-) -> Checkpoint:
-    """`clients` are current copies of the changed clients, if the caller has made them."""
+def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
+    return begin_checkpoint(state, changes, list(map(copy_client, changes.list_clients(state))))()
+
+
+def begin_checkpoint(
+    state: LedgerState, changes: Changes, clients: list[ClientCopy]
+) -> Callable[[], Checkpoint]:
+    """Return a function that completes the checkpoint in any thread, while records are applied.
+
+    `clients` are current copies of the changed clients. `changes` must not change until that call ends.
+    """
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     counts = {name: each.table.upload_count for name, each in state.federations.items()}
     cluster = replace(state.cluster, stored_upload_counts=counts)
     audit_rows = state.audit_log.rows
-    return Checkpoint(
+    checkpoint = Checkpoint(
         state.cluster.position,
         encode_row(ClusterRow(cluster, _count_clients(state), _sum_changes(state))),
         [(each.name, _encode_federation(each)) for each in federations],
         [(key, encode_row(audit_rows[key])) for key in changes.audit_entry_ids if key in audit_rows],
-        list(map(copy_client, changes.list_clients(state))) if clients is None else clients,
+        clients,
         [each.definition for each in federations],
         state.cluster.deleted_federations.copy(),
         list(changes.imported_names),
@@ -72,6 +79,8 @@ def create_checkpoint(
         state.cluster.level,
         [key for key in changes.audit_entry_ids if key not in audit_rows],
     )
+    owners = state.federations_by_id.copy()
+    return lambda: checkpoint._replace(history=add_history_rows(checkpoint.history, owners, changes))
 
 
 def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None:

@@ -10,6 +10,8 @@ from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError, EtcdWatch
 from fedkin.ledger.etcd.selector import LeaderReplacement, MemberSelector
 from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
 
+_CHECKSUM_STEP_BYTES = 5120
+"""For more, `zlib` releases the GIL, and the event loop of a busy node waits milliseconds to get it back."""
 _LOG_KEY = b"log/1"
 """The 1 is the format version.
 
@@ -168,4 +170,7 @@ async def _read_entries(watch: EtcdWatch, after_position: int) -> list[bytes] | 
 
 
 def _compute_checksum(entry: bytes) -> bytes:
-    return zlib.crc32(entry).to_bytes(4)
+    checksum, data = 0, memoryview(entry)
+    for start in range(0, len(data), _CHECKSUM_STEP_BYTES):
+        checksum = zlib.crc32(data[start : start + _CHECKSUM_STEP_BYTES], checksum)
+    return checksum.to_bytes(4)

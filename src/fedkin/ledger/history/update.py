@@ -1,7 +1,7 @@
 """What a checkpoint hands to the history."""
 
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +20,9 @@ from fedkin.ledger.history.rows import (
 from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, Federation, LedgerState
 
+Federations: TypeAlias = Mapping[int, Federation]
+"""By id."""
+
 
 class HistoryUpdate(NamedTuple):
     position: int
@@ -33,6 +36,7 @@ class HistoryUpdate(NamedTuple):
 
 
 def create_history_update(state: LedgerState, changes: Changes) -> HistoryUpdate:
+    """The update has no rows until `add_history_rows`."""
     cluster, ids = state.cluster, {name: each.federation_id for name, each in state.federations.items()}
     erased_clients: dict[str, list[Client]] = {name: [] for name in changes.federation_names}
     for (name, _), client in changes.erased_clients.items():
@@ -46,8 +50,16 @@ def create_history_update(state: LedgerState, changes: Changes) -> HistoryUpdate
             for name, clients in erased_clients.items()
             if name in ids
         },
-        _create_upload_batch(state, changes, ids),
-        _create_model_batch(state, changes, ids),
+        concatenate_batches(UPLOADS, []),
+        concatenate_batches(MODELS, []),
+    )
+
+
+def add_history_rows(update: HistoryUpdate, federations: Federations, changes: Changes) -> HistoryUpdate:
+    """`federations` are those of `update`. Run it in a thread, since each NumPy call releases the GIL."""
+    return update._replace(
+        uploads=_create_upload_batch(federations, changes, update.federation_ids, update.position),
+        models=_create_model_batch(federations, changes, update.federation_ids),
     )
 
 
@@ -60,9 +72,10 @@ def describe_state(state: LedgerState) -> HistoryUpdate:
     return create_history_update(state, Changes())._replace(policies=policies)
 
 
-def _create_upload_batch(state: LedgerState, changes: Changes, ids: dict[str, int]) -> Batch:
-    position = state.cluster.position
-    rows, is_kept = _convert_rows(state, changes.get_upload_rows(), UPLOADS)
+def _create_upload_batch(
+    federations: Federations, changes: Changes, ids: dict[str, int], position: int
+) -> Batch:
+    rows, is_kept = _convert_rows(federations, changes.get_upload_rows(), UPLOADS)
     rows["expiry_key"] = position
     uploads = [each for each in changes.uploads.values() if each.federation in ids]
     expiry_keys = [-changes.expiry_ages_s.get(each.upload_id, 0) or position for each in uploads]
@@ -70,9 +83,9 @@ def _create_upload_batch(state: LedgerState, changes: Changes, ids: dict[str, in
     return _merge_batches(UPLOADS, Batch(rows).select_rows(is_kept), imported)
 
 
-def _create_model_batch(state: LedgerState, changes: Changes, ids: dict[str, int]) -> Batch:
+def _create_model_batch(federations: Federations, changes: Changes, ids: dict[str, int]) -> Batch:
     source = changes.get_model_rows()
-    rows, is_kept = _convert_rows(state, source.rows, MODELS)
+    rows, is_kept = _convert_rows(federations, source.rows, MODELS)
     batch = Batch(rows, source.neighbor_upload_ids, source.weights).select_rows(is_kept)
     models = [each for each in changes.models if each.federation in ids]
     return _merge_batches(
@@ -80,15 +93,15 @@ def _create_model_batch(state: LedgerState, changes: Changes, ids: dict[str, int
     )
 
 
-def _convert_rows(state: LedgerState, source: Rows, table: Table) -> tuple[Rows, NDArray[np.bool_]]:
+def _convert_rows(federations: Federations, source: Rows, table: Table) -> tuple[Rows, NDArray[np.bool_]]:
     """Return the rows of rounds in the layout of `table`, and for each whether its federation exists."""
     rows = np.zeros(len(source), table.dtype)
     for name in set(table.dtype.names or ()).intersection(source.dtype.names or ()):
         rows[name] = source[name]
-    federations = map(state.federations_by_id.get, source["federation_id"].tolist())
+    owners = map(federations.get, source["federation_id"].tolist())
     rows["client_id"] = [
         federation.clients_by_index[index].client_id if federation else ""
-        for federation, index in zip(federations, source["client_index"].tolist(), strict=True)
+        for federation, index in zip(owners, source["client_index"].tolist(), strict=True)
     ]
     return rows, rows["client_id"] != b""
 

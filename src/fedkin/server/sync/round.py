@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from prometheus_client import Summary
 
-from fedkin.attention import Sketch
+from fedkin.attention import SelectionBatch, Sketch, select_round_neighbors
 from fedkin.attention.inspection import inspect_payloads
 from fedkin.attention.traits import TRAITS_DTYPE, Traits
 from fedkin.compiled.digests import compute_digests
@@ -134,14 +134,20 @@ def _describe_payload(upload: PendingUpload) -> StoredValue:
 
 
 def _choose_neighbors(features: dict[PendingUpload, _Features], start_position: int) -> None:
-    for runtime, uploads in _group_uploads(features).items():
-        settings_generation = runtime.settings_generation
-        selections = runtime.attention.select_neighbors_batch(
+    groups = _group_uploads(features)
+    generations = [runtime.settings_generation for runtime in groups]
+    batches = [
+        SelectionBatch(
+            runtime.attention,
             [upload.own_input[2] for upload in uploads],
             [features[upload][0] for upload in uploads],
             [upload.should_blend for upload in uploads],
             np.frombuffer(b"".join([features[upload][1].tobytes() for upload in uploads]), TRAITS_DTYPE),
         )
+        for runtime, uploads in groups.items()
+    ]
+    results = zip(groups.items(), generations, select_round_neighbors(batches), strict=True)
+    for (runtime, uploads), settings_generation, selections in results:
         for upload, selection in zip(uploads, selections, strict=True):
             upload.profile = selection.profile
             if upload.should_blend and (plan := plan_blend(runtime.federation, upload.own_input, selection)):
