@@ -118,7 +118,9 @@ def enroll_clients(
             click.echo(f"{text}: {describe_client_ids(ids)}")
     earlier_ids = [*report.unchanged, *report.without_file]
     if partition is not None and earlier_ids:
-        _move_clients(admin, federation, earlier_ids, partition)
+        other_ids = {each.client_id for each in admin.list_clients(federation) if each.partition != partition}
+        if moved_ids := [each for each in earlier_ids if each in other_ids]:
+            _move_clients(admin, federation, moved_ids, partition)
     if like is not None:
         unused_ids = {each.client_id for each in admin.list_clients(federation) if not each.sequence}
         first_ids = [*report.enrolled, *(each for each in earlier_ids if each in unused_ids)]
