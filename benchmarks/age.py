@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import os
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -202,6 +203,12 @@ def create_aged_cluster(directory: Path, pieces: list[Piece], sync_count: int) -
             time.sleep(1)
         for index in NODE_INDEXES:
             cluster.stop_node(index)
+        with open_database(cluster.configs[-1].data_path):  # Closing it empties its write-ahead log.
+            pass
+        *earlier_paths, last_path = (each.data_path / "ledger.sqlite" for each in cluster.configs)
+        for path in earlier_paths:  # The states must change at one position.
+            path.with_name("ledger.sqlite-wal").unlink(missing_ok=True)
+            shutil.copyfile(last_path, path)  # In place, so that the node does not take its disk for a copy.
         for config in cluster.configs if sync_count else ():
             with open_database(config.data_path) as database:
                 synthetic_history.adopt_history(database, pieces, sync_count)

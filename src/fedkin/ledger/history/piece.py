@@ -183,7 +183,7 @@ def _load_upload_block(piece: Piece, index: int) -> Rows:
     return piece.read_block(Section.ROWS, index).rows
 
 
-@functools.lru_cache(maxsize=512)  # 0.5 bytes for each row of those pieces
+@functools.lru_cache(maxsize=1024)  # 0.5 bytes for each row of those pieces
 def _load_directory(piece: Piece) -> list[_Blocks]:
     info, entries = _read_directory(piece.path)
     if info != msgspec.structs.replace(piece.info, is_provisional=False):
