@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedkin.ledger.database import Database
-from fedkin.ledger.history import maintenance, piece_writer, transfer
+from fedkin.ledger.history import maintenance, pacing, piece_writer, transfer
 from fedkin.ledger.history.piece import DamagedPieceError, Piece
 from fedkin.ledger.history.rows import MODELS, UPLOADS
 from fedkin.ledger.records import CredentialChange, CredentialRecord, DeletionRecord, SettingsRecord
@@ -241,6 +241,33 @@ async def test_small_pieces_of_many_federations_are_merged_in_one_step(tmp_path,
     monkeypatch.setattr(maintenance, "MERGED_PIECE_COUNT", 3)
     assert replica.database.history_maintenance.run_step()
     assert [each.info.row_count for each in replica.database.history.store.view.list_pieces()] == [15] * 4
+
+
+@pytest.mark.parametrize(("sync_count", "is_paced"), [(3, True), (9, False)])
+async def test_seal_starts_at_the_fraction_of_its_node_and_pauses_unless_it_is_behind(
+    tmp_path, sync_count, is_paced
+):
+    replica, driver, _ = await create_history(tmp_path / "ledger", 0)
+    for _ in range(sync_count):
+        sync_client(driver, random.Random(0), "a")
+    await replica.write_checkpoint()
+    replica.database.history_maintenance.journal_fraction = 0.75
+    assert replica.database.history_maintenance.run_step(pause=(pause := Mock()))
+    assert (len(replica.database.history.store.view.list_pieces()), pause.called) == (2, is_paced)
+
+
+async def test_step_that_a_stop_interrupts_changes_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(pacing, "_SLICE_S", 0)
+    replica, driver, _ = await create_history(tmp_path / "ledger", 0)
+    outcomes = [sync_client(driver, random.Random(0), "a") for _ in range(6)]
+    await replica.write_checkpoint()
+    stop_event = Mock(wait=Mock(side_effect=[False, False, True]))
+    with pytest.raises(InterruptedError):
+        replica.database.history_maintenance.run_step(pause=pacing.Pacer(stop_event).pause_if_due)
+    run_maintenance(replica)
+    assert len(list((tmp_path / "ledger-history").iterdir())) == 2
+    for outcome in outcomes:
+        assert_has_sync(replica.database.history, outcome)
 
 
 async def test_uploads_that_filled_gaps_are_found_in_any_piece(tmp_path, monkeypatch):

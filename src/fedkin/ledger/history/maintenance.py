@@ -4,7 +4,7 @@ Each step writes at most `MAX_PIECE_ROWS`, or the journal's rows, so it needs bo
 """
 
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 
 from fedkin.ledger.history.expiry import RowFilter, is_expiry_due
@@ -41,6 +41,8 @@ class HistoryMaintenance:
     def __init__(self, store: HistoryStore) -> None:
         self.last_error: str | None = None
         """Set by the caller of `run_step`."""
+        self.journal_fraction = 1.0
+        """Of the journal's limit, at which it is sealed. Nodes differ in it, so they seal in turn."""
         self._store = store
         self._needs_new_journal = False
         self._journal_checked_at_s = time.monotonic()
@@ -60,11 +62,13 @@ class HistoryMaintenance:
     def request_new_journal(self) -> None:
         self._needs_new_journal = True
 
-    def run_step(self, *, has_space: bool = True, has_all_models: bool = True) -> bool:
+    def run_step(
+        self, *, has_space: bool = True, has_all_models: bool = True, pause: Callable[[], None] = lambda: None
+    ) -> bool:
         """Return whether there was work. Raises `OSError`, `sqlite3.Error` or `UnavailableError`.
 
         Without `has_space`, only steps that bound the memory or remove rows are run. Without
-        `has_all_models`, no receipt is removed.
+        `has_all_models`, no receipt is removed. `pause` is called often, unless the journal is far too large.
         """
         store = self._store
         if not (store.is_loaded and store.view.position):
@@ -74,6 +78,7 @@ class HistoryMaintenance:
         with store.open_change() as change:
             if not store.is_loaded:
                 return False
+            change.pause = lambda: None if self._is_behind() else pause()
             if has_all_models and not (change.view.has_gap or change.view.earlier_history):
                 change.view = replace(change.view, has_all_models=True)
             for step in self._remove_pieces, self._rewrite_journal, self._erase_rows, self._expire_rows:
@@ -97,6 +102,10 @@ class HistoryMaintenance:
                 or self._has_deleted_journal_rows(view)
                 or self._list_unpurged_pieces(view)
             )
+
+    def _is_behind(self) -> bool:
+        view = self._store.view
+        return sum(chunk.row_count for chunk in view.chunks) > 2 * _get_journal_limit(view)
 
     def _is_intact(self, piece: Piece) -> bool:
         """The expiry of receipts also reads the federation's models."""
@@ -140,8 +149,7 @@ class HistoryMaintenance:
     def _rewrite_journal(self, change: Change) -> bool:
         """Seal the federations with the most rows, until at most half of the journal's limit remains."""
         view = change.view
-        scale = min(1 + len(view.policies) // _FEDERATIONS_PER_JOURNAL, _MAX_JOURNAL_SCALE)
-        max_row_count = scale * MAX_JOURNAL_ROWS
+        max_row_count = self.journal_fraction * _get_journal_limit(view)
         row_count = sum(chunk.row_count for chunk in view.chunks)
         must_rewrite = (
             row_count >= max_row_count or self._needs_new_journal or self._has_deleted_journal_rows(view)
@@ -160,6 +168,7 @@ class HistoryMaintenance:
         remaining: dict[str, list[Batch]] = {UPLOADS.name: [], MODELS.name: []}
         remaining_count = 0
         for federation_id in sorted(row_counts, key=row_counts.__getitem__):
+            change.pause()
             remaining_count += row_counts[federation_id]
             for table, group in groups.items():
                 batches = [group[federation_id]] if federation_id in group else []
@@ -240,6 +249,10 @@ class HistoryMaintenance:
         for info in (each.info for each in change.added):
             self._purged_erasures[info.name] = change.view.policies[info.federation_id].erasures
         return True
+
+
+def _get_journal_limit(view: View) -> int:
+    return MAX_JOURNAL_ROWS * min(1 + len(view.policies) // _FEDERATIONS_PER_JOURNAL, _MAX_JOURNAL_SCALE)
 
 
 def _create_filter(view: View, pieces: Sequence[Piece]) -> RowFilter:

@@ -53,10 +53,11 @@ def write_piece(
     table: Table,
     batches: Iterable[Batch],
     compute_expiry_keys: Callable[[Rows], Integers] = get_expiry_keys,
+    pause: Callable[[], None] = lambda: None,
 ) -> Piece | None:
     """Return the piece, or None if there is no row. The rows are of one federation, and sorted.
 
-    The file is synced, but not its directory.
+    The file is synced, but not its directory. `pause` is called after each block.
     """
     blocks = iterate_blocks(table, batches, ROWS_PER_BLOCK[table.name])
     if (block := next(blocks, None)) is None:
@@ -64,7 +65,7 @@ def write_piece(
     federation_id = int(block.rows["federation_id"][0])
     index_entries, expiry_keys, input_ids = [], [], [NO_INTEGERS]
     with open(path, "wb", opener=open_descriptor) as file:
-        writer = _BlockWriter(file)
+        writer = _BlockWriter(file, pause)
         while block is not None:
             index_entries.append(_create_index_entries(table, block.rows, len(writer.entries)))
             expiry_keys.append(compute_expiry_keys(block.rows))
@@ -118,9 +119,9 @@ def _create_index_entries(table: Table, rows: Rows, block_index: int) -> Integer
 
 
 class _BlockWriter:
-    def __init__(self, file: BinaryIO) -> None:
+    def __init__(self, file: BinaryIO, pause: Callable[[], None]) -> None:
         self.entries: list[tuple[int, ...]] = []
-        self._file = file
+        self._file, self._pause = file, pause
         self._offset = 0
 
     def add_block(self, section: Section, batch: Batch, key: str) -> None:
@@ -131,6 +132,7 @@ class _BlockWriter:
         checksum = xxhash.xxh3_64_intdigest(data)
         self.entries.append((section, self._offset, len(data), checksum, int(keys[0]), int(keys[-1])))
         self._offset += self._file.write(data)
+        self._pause()
 
     def add_section(self, section: Section, rows: Rows, key: str, rows_per_block: int) -> None:
         for start in range(0, len(rows), rows_per_block):

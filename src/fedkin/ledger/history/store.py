@@ -97,6 +97,8 @@ class Change:
     """Of the snapshot that is committed with the change."""
     chunk: Chunk | None = None
     """If set, it replaces `view.chunks`, in a new journal."""
+    pause: Callable[[], None] = lambda: None
+    """It is called between small parts of the work."""
 
     def add_piece(
         self,
@@ -105,7 +107,7 @@ class Change:
         compute_expiry_keys: Callable[[Rows], Integers] = get_expiry_keys,
     ) -> None:
         name = create_piece_name(table)
-        if piece := write_piece(self.directory / name, name, table, batches, compute_expiry_keys):
+        if piece := write_piece(self.directory / name, name, table, batches, compute_expiry_keys, self.pause):
             self.added.append(piece)
 
     def add_missing_range(self, federation_id: int, table: Table, first_key: int, last_key: int) -> None:

@@ -3,11 +3,13 @@
 import asyncio
 import random
 import sqlite3
+import threading
 import time
 
 import structlog
 
 from fedkin.ledger.history.journal import read_journal
+from fedkin.ledger.history.pacing import Pacer
 from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.history.store import HistoryStore
 from fedkin.ledger.replica import HistoryIncompleteError, Replica
@@ -19,6 +21,9 @@ _RETRY_DELAY_S = 5.0
 _IDLE_TIME_RATIO = 50
 """A check of many federations' pieces is followed by a pause of this many times its CPU time."""
 _MAX_PAUSE_S = 5.0
+_MAX_WORK_PAUSE_S = 0.1
+"""Between two steps. A long step has paused by itself."""
+_GOLDEN_RATIO = 1.618
 _SCRUB_INTERVAL_S = 5.0
 _MIN_SCRUB_COST_BYTES = 2 * 2**20
 """It bounds the CPU time for the small pieces of many federations."""
@@ -29,19 +34,31 @@ _logger = structlog.get_logger()
 async def maintain_history(context: NodeContext) -> None:
     maintenance = context.replica.database.history_maintenance
 
+    stop_event = threading.Event()
+    maintenance.journal_fraction = 1 - context.config.node_index * _GOLDEN_RATIO % 1 / 2
+
     def run_step() -> float:
-        """Return the pause after it. Steps hold the GIL, so they take at most half of the time."""
+        """Return the pause after it."""
         started_at_s = time.thread_time()
         had_work = maintenance.run_step(
-            has_space=not context.fragments.is_full, has_all_models=_is_history_complete(context.replica)
+            has_space=not context.fragments.is_full,
+            has_all_models=_is_history_complete(context.replica),
+            pause=Pacer(stop_event).pause_if_due,
         )
         cpu_time_s = time.thread_time() - started_at_s
-        return cpu_time_s if had_work else max(_POLL_INTERVAL_S, _IDLE_TIME_RATIO * cpu_time_s)
+        return (
+            min(cpu_time_s, _MAX_WORK_PAUSE_S)
+            if had_work
+            else max(_POLL_INTERVAL_S, _IDLE_TIME_RATIO * cpu_time_s)
+        )
 
     while True:
         try:
             pause_s = min(await asyncio.to_thread(run_step), _MAX_PAUSE_S)
             maintenance.last_error = None
+        except asyncio.CancelledError:
+            stop_event.set()
+            raise
         except (OSError, sqlite3.OperationalError, UnavailableError) as error:
             _logger.warning("history_maintenance_failed", cause=str(error))
             maintenance.last_error, pause_s = str(error), _RETRY_DELAY_S
