@@ -7,7 +7,7 @@ import pytest
 from fedkin.client.admin.audit import audit_model
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, read_metrics
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
 from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, count_nodes, inject_fault
 from tests.server.test_side_failures import sync_model
 from tests.server.test_slow_blends import create_patched_command, enroll_client
@@ -120,3 +120,23 @@ def test_healthy_holders_that_decline_are_asked_again_before_the_stand_ins():
             assert client.send("GET", "/model").status != 200
         wait_for_model(client)
         assert read_metrics(cluster)["fedkin_stand_in_blends_total"] == 0
+
+
+def test_all_latest_uploads_are_decoded_once_a_slice_without_holders_is_requested():
+    with create_uncached_cluster(7) as cluster:
+        cluster.create_federation("f", create_parameters(size=10), neighbor_count=1)
+        clients = [RawClient.enroll(cluster, "f") for _ in range(8)]
+        for client in clients[:6]:
+            save_upload(client)
+        kill_nodes(cluster, [1, 3, 5])
+        wait_for_model(clients[0])
+        for client in clients[6:]:
+            save_upload(client)
+
+        def count_decodes():
+            return sum(read_metrics(cluster, each)["fedkin_decoded_uploads_total"] for each in (0, 2, 4, 6))
+
+        wait_until(lambda: count_decodes() >= len(clients), "every upload is decoded")
+        for client in clients:
+            wait_for_model(client)
+            assert audit_model(cluster.admin, "f", client.client_id).problems == []

@@ -21,6 +21,7 @@ from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.stand_ins.decoder import DecodeParts, find_configuration
 from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
 from fedkin.server.stand_ins.parts import Part, assign_buckets
+from fedkin.server.stand_ins.prefetch import Prefetcher
 from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import BLEND_TIMEOUT_S
 from fedkin.storage.key_table import KEY_DTYPE
@@ -58,6 +59,7 @@ class BlendParts(msgspec.Struct, frozen=True, array_like=True):
 class PartBlender:
     def __init__(self, context: NodeContext, reader: UploadReader, get_max_bytes: Callable[[], int]) -> None:
         self.cache = PartCache(self._fetch_parts, get_max_bytes, batch_slice_bytes=2**23, stream_count=2)
+        self.prefetcher = Prefetcher(context, self._request_entries, get_max_bytes)
         self._context = context
         self._reader = reader
         self._input_bytes = 0
@@ -120,6 +122,12 @@ class PartBlender:
 
     def _request_inputs(self, blend: PartBlend, own_data: Bytes) -> list[Entry]:
         part = blend.part
+        self.prefetcher.record_use(blend.federation_id, blend.shape_index, part)
+        if blend.own_attempt_ids:
+            self.cache.add_items(part, np.frombuffer(blend.own_attempt_ids, KEY_DTYPE).tolist(), own_data)
+        return self._request_entries(part, np.frombuffer(blend.attempt_ids, KEY_DTYPE).tolist())
+
+    def _request_entries(self, part: Part, attempt_ids: list[bytes]) -> list[Entry]:
         grid = find_configuration(self._context, part.layout_tag, part.slice_index).grid
 
         @functools.cache
@@ -127,9 +135,6 @@ class PartBlender:
             nodes = list_stand_ins(self._context, grid) or frozenset([self._context.config.node_index])
             return assign_buckets(grid, part.slice_index, nodes)
 
-        if blend.own_attempt_ids:
-            self.cache.add_items(part, np.frombuffer(blend.own_attempt_ids, KEY_DTYPE).tolist(), own_data)
-        attempt_ids = np.frombuffer(blend.attempt_ids, KEY_DTYPE).tolist()
         return self.cache.request_entries(
             part, attempt_ids, lambda attempt_id: list_decoders()[attempt_id[-1]]
         )

@@ -34,7 +34,7 @@ class SliceDecoder:
     """Like a holder, it trusts the checksums and tags of fragments, and so needs no upload's record."""
 
     def __init__(self, context: NodeContext, reader: UploadReader, get_max_bytes: Callable[[], int]) -> None:
-        self.cache = PartCache(self._decode_slices, get_max_bytes, batch_slice_bytes=2**21, stream_count=4)
+        self.cache = PartCache(self._decode_slices, get_max_bytes, batch_slice_bytes=2**22, stream_count=4)
         self._context = context
         self._reader = reader
         context.peers.register(DecodeParts, self._serve_parts)

@@ -22,7 +22,7 @@ Item: TypeAlias = tuple[bytes, Part]
 """An attempt id, and a part of its upload."""
 SourceT = TypeVar("SourceT", bound=Hashable)
 
-_ENTRY_BYTES = 300
+ENTRY_BYTES = 300
 """The Python objects of one item."""
 _MIN_LOAD_INTERVAL_S = 0.1
 """Of a stream, unless several batches wait. Calls for single items would fill the event loop."""
@@ -130,7 +130,7 @@ class PartCache(Generic[SourceT]):
     def _finish_batch(self, batch: _Batch, fragments: Fragments) -> None:
         is_loaded = fragments.sizes == [part.size for _, part in batch.items]
         batch.addresses, batch.buffer = (fragments.addresses * is_loaded).tolist(), fragments.buffer
-        batch.size_bytes = len(fragments.buffer) + _ENTRY_BYTES * len(batch.items)
+        batch.size_bytes = len(fragments.buffer) + ENTRY_BYTES * len(batch.items)
         self._remove_entries(batch, list(itertools.compress(batch.items, (~is_loaded).tolist())))
         self._loaded.append(batch)
         self.size_bytes += batch.size_bytes

@@ -24,13 +24,13 @@ from fedkin.server.stand_ins.parts import (
     get_part_bucket,
     split_slice,
 )
+from fedkin.server.stand_ins.prefetch import IDLE_TIMEOUT_S
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.timeouts import BLEND_TIMEOUT_S, FAILURE_TIMEOUT_S, extend_timeout_s
 
 _MIN_CACHE_BYTES = 32 * 2**20
 """A decoded slice must stay until every node has fetched its part."""
-_IDLE_TIMEOUT_S = 60.0
 
 _BLENDS = Counter(
     "fedkin_stand_in_blends", "Models of this node's rounds with a slice that no holder could blend."
@@ -107,10 +107,8 @@ class StandIns:
         self._max_bytes = _MIN_CACHE_BYTES
         self._loop = asyncio.get_running_loop()
         self._blends: asyncio.Queue[SliceBlend] = asyncio.Queue()
-        self._caches = (
-            SliceDecoder(context, reader, lambda: self._max_bytes).cache,
-            PartBlender(context, reader, lambda: self._max_bytes).cache,
-        )
+        self._blender = PartBlender(context, reader, lambda: self._max_bytes)
+        self._caches = (SliceDecoder(context, reader, lambda: self._max_bytes).cache, self._blender.cache)
 
     @property
     def size_bytes(self) -> int:
@@ -127,6 +125,7 @@ class StandIns:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._limit_caches())
+            group.create_task(self._blender.prefetcher.run())
             while True:
                 tasks, size_bytes = list[_Task](), 0
                 while not tasks or (not self._blends.empty() and size_bytes < MAX_PAYLOAD_BYTES // 8):
@@ -137,16 +136,16 @@ class StandIns:
                 group.create_task(self._assign_tasks(tasks, frozenset()))
 
     async def _limit_caches(self) -> None:
-        """Each cache needs at most a third of one slice of all latest uploads."""
+        """One node can have the whole slice of small models, and a prefetch uses half of its cache."""
         while True:
             runtimes = self._context.registry.runtimes.values()
             slice_bytes = (
                 sum(each.latest_count * each.schema.size_bytes for each in runtimes)
                 // self._context.grid.slice_count
             )
-            self._max_bytes = max(_MIN_CACHE_BYTES, min(slice_bytes, self._cache_bytes // 4))
+            self._max_bytes = max(_MIN_CACHE_BYTES, min(3 * slice_bytes, self._cache_bytes // 4))
             for cache in self._caches:
-                if time.monotonic() - cache.used_at > _IDLE_TIMEOUT_S:
+                if time.monotonic() - cache.used_at > IDLE_TIMEOUT_S:
                     cache.evict_batches(max(0, cache.size_bytes - _MIN_CACHE_BYTES))
             await asyncio.sleep(2 * FAILURE_TIMEOUT_S)
 
