@@ -29,9 +29,26 @@ latencies include the drain, and the others' only the overload. Admission and pa
 | Admission and pacing | 1.5, 2.3 s | 1.05 | 2.3 | 71% | 65 s, 61% |
 | Later, with shared rounds and continuous backups | 1.6, 3.4 s | 1.13 | 2.3 | 83% | 64 s, 59% |
 
-Two goals are missed: a p99 of 1 s, and a drain at the full rate. Neither cause is proven. Three nodes with three running
-rounds of 32 uploads hold 1.6 s of this core's work, which matches the p50 and which no order of the queue shortens. Retry
-times are spaced by the rate during the overload, and cannot be moved forward afterwards. Four times the capacity was not run.
+**The slow drain was the benchmark's.** Its 2,000 clients each had several syncs in the backlog. One that a later sync had overtaken cost a second
+blend, with 0.8 disk reads for each sync. Then each sync got a new client only in the overload, whose first uploads paid for fresh memory. With new
+clients in every phase, three nodes on two or three cores, and 9 to 10 s at twice the peak, one run each:
+
+| Rounds | Peak | Small: p50, p99 | Large: attempts | Goodput | Drain |
+|---|---|---|---|---|---|
+| Three at a time; three cores, 100,000 parameters, a shared disk | 313 | 1.0, 4.7 s | 2.2 | 99% | 96% |
+| Three at a time; two cores, data in memory, as below | 270 | 1.5, 2.9 s | 2.1 | 97% | 99% |
+| One at a time, which a slow disk or a distant zone cannot afford | 293 | 0.8, 1.6 s | 2.0 | 101% | 97% |
+| One *preparation* at a time | 370 | 1.1, 2.0 s | 2.2 | 101% | 72% |
+| **The gate:** also wait twice as long as that preparation waited for a processor | 416 | 0.9, 1.5 s | 2.3 | 64% | 65% |
+
+The machine's speed drifted by half, also within the last two runs, whose syncs for each CPU second fell with their goodput. At four times the peak on one core,
+before the last correction and the gate, syncs took 2.3 attempts and drained at 73%.
+
+**The p99 of 1 s is missed.** The order of the queue is right, but a small federation's upload shares a round of 40 large ones, which takes 0.35 s on two thirds of a core,
+and first waits for the previous round and for its handshake. Smaller rounds would cost goodput, since each has a fixed cost of 12 ms.
+
+**A decline is not authenticated**, so its delay is at most 60 s, and a node reserves no later time for one. Beyond that a client returns about once a minute. A MAC would need a key
+that new processes have before their first handshake, and an authenticated refusal costs a handshake, a fifth of a sync.
 
 ## Wrong guesses
 

@@ -46,5 +46,5 @@ Later runs add the single sketch call and the token bucket, but also the continu
 
 ## Not done
 
-The parts of the first change were not measured one by one, and nothing was measured on 15 nodes or across distant zones. Store links and the two hashes still take the GIL,
-and the neighbor choice is one call for each federation. Why a paused minority costs 2.5 s is not traced.
+The parts of the first change were not measured one by one, and nothing was measured on 15 nodes or across distant zones. Store links still take the GIL.
+[sync-throughput.md](sync-throughput.md) continues this entry.

@@ -17,6 +17,17 @@ _MAX_WAIT_US = 10_000
 """After this time the caller looks for the awaited inputs on the disk, since they may not fit the cache."""
 
 
+# Unlike NumPy, it keeps the GIL, for less time than a thread needs to get it back.
+@numba.njit((KEY_WORDS, types.int64), cache=IS_CACHE_WRITABLE)
+def start_inputs(input_words: Integers, tag: int) -> tuple[Integers, NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return `key_words`, `is_awaited` and `is_uncached` for rows of `UPLOAD_DTYPE`."""
+    key_words, is_awaited = np.empty((len(input_words), 2), np.int64), np.empty(len(input_words), np.bool_)
+    for index, words in enumerate(input_words):
+        key_words[index, 0], key_words[index, 1] = words[0] & ~255 | tag, words[1]
+        is_awaited[index] = words[2] == 0
+    return key_words, is_awaited, np.ones(len(input_words), np.bool_)
+
+
 @numba.njit(
     (
         CACHE_STATE,

@@ -34,8 +34,8 @@ from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 from fedkin.storage.key_table import KEY_DTYPE, Keys
 
 _WARM_BATCH_BYTES = 16 * 2**20
-_SPARE_FRACTION = 0.25
-"""Memory beyond the latest uploads, for rounds in progress and for retries of recent syncs."""
+_SPARE_FRACTION = 1.0
+"""Memory beyond the latest uploads. Reads and retries blend a model again, mostly from the previous ones."""
 _EVICTED_FRACTION = 1 / 16
 """A scan of all slices frees this much of the target, so that it is rare."""
 

@@ -9,11 +9,11 @@ from prometheus_client import Counter
 
 from fedkin.cluster.network.round_trips import FRAME_ROUND_TRIP_COUNT
 from fedkin.compiled.memory import copy_ranges
-from fedkin.ledger.placement.keys import create_keys, get_attempt_ids
+from fedkin.ledger.placement.keys import get_attempt_ids
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE
 from fedkin.protocol.errors import UploadRefusedError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.cached_blend import blend_cached_rows
+from fedkin.server.holder.cached_blend import blend_cached_rows, start_inputs
 from fedkin.server.holder.caches import SliceCaches, SliceFormat
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.frames import BlendRequest, InputState, Items, serve_blends
@@ -27,7 +27,7 @@ from fedkin.server.timeouts import (
     TRANSFER_TIMEOUT_S,
     UPLOAD_TIMEOUT_S,
 )
-from fedkin.storage.key_table import view_words
+from fedkin.storage.key_table import KEY_DTYPE
 from fedkin.storage.records import RecordBatch
 
 _DECLINED_ROWS = Counter(
@@ -137,10 +137,11 @@ class Holder:
         Return the inputs' states on the disk, or None if no row is open, and which inputs are not cached.
         """
         input_counts, inputs, weights = request.rows
-        keys, started_at = create_keys(inputs["key"], request.layout_tag % 256), time.monotonic()
+        input_words, started_at = inputs.view(np.int64).reshape(len(inputs), -1), time.monotonic()
+        key_words, is_awaited, is_uncached = start_inputs(input_words, request.layout_tag % 256)
         table = np.array([each[:2] if each else (0, 0) for each in formats])
-        arguments = self._caches.cache.state, table, request.outputs, input_counts, view_words(keys), weights
-        is_awaited, is_uncached = inputs["upload_id"] == 0, np.ones(len(inputs), bool)
+        arguments = self._caches.cache.state, table, request.outputs, input_counts, key_words, weights
+        keys = key_words.view(KEY_DTYPE)[:, 0]
         while blend_cached_rows(*arguments, is_awaited, is_uncached):
             is_missing, sizes = is_uncached.copy(), table[:, 1].repeat(input_counts)
             is_missing[is_uncached] = (

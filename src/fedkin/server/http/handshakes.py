@@ -15,7 +15,8 @@ from fedkin.server.monitoring import metrics
 MIN_UNTAGGED_BACKLOG_S = 2.0
 """An untagged client learns no retry time from a decline, and waits at least this long."""
 _OFFER_DECAY = 0.9
-"""For each call of `exchange_counts`."""
+"""For each exchange of the counts."""
+_QUIET_CALL_COUNT = 5
 
 
 class HandshakeControl:
@@ -26,6 +27,7 @@ class HandshakeControl:
         self._admission = admission
         self._federations = [admission.administrator for _ in (UNTAGGED_ROW, UNKNOWN_TAG_ROW)]
         self._row_indexes: dict[FederationLoad, int] = {}
+        self._call_count = self._declined_count = 0
         self._shares = np.ones(FEDERATION_ROW_COUNT)
         self._recent_offer_counts = np.zeros(FEDERATION_ROW_COUNT)
         self._recorded_counts = {
@@ -48,6 +50,12 @@ class HandshakeControl:
     def exchange_counts(self, has_idle_peer: bool) -> dict[FederationLoad, int]:
         """Return the handshakes declined since the last call. With an idle peer they need no later time."""
         self._update_untagged()
+        self._call_count += 1
+        # With many federations each array operation hands the GIL over, so they are rare without declines.
+        declined_count = sum(int(thread.status["declined_count"][0]) for thread in self._threads)
+        if declined_count == self._declined_count and self._call_count % _QUIET_CALL_COUNT != 1:
+            return {}
+        self._declined_count = declined_count
         offered_counts, declined_counts = (
             self._take_counts("offered_count"),
             self._take_counts("declined_count"),

@@ -1,0 +1,55 @@
+# The sync path after the columns
+
+## Problem
+
+With shared rounds and the ledger's columns, a sync of 11,000 parameters still held the GIL for about 1.3 ms on five nodes, and the first run on 15 machines [collapsed](vendor-load.md).
+
+## Method
+
+A generator in C that checks only the status, TLS, `int8`, and six cores of a machine that others kept busy. Equal runs differ by 10 to 30%, which hides most of these changes. Each figure is one run of 4 to 5 s.
+A preloaded library measures the GIL's time and counts its acquisitions. Timers around each task and each pool job gave the costs by task, since `py-spy` misattributes samples on oversubscribed cores.
+
+## Each change by itself
+
+| Change | Load | Before | After | Verdict |
+|---|---|---|---|---|
+| One write for all commands to an I/O thread in a loop iteration | 1 node, 11,000 parameters: µs of the loop | 531, 512 | 524, 515, 458 | The writes fell from 15% of the loop's samples to 2% on five nodes and one. The total is within the noise |
+| 512 entries in malloc's cache of each thread, and no fast bins | The same: CPU ms | 2.07, 1.94 | 1.65, 1.87, 1.87 | Kept. The arena's lock still takes 8% |
+| One arena for each thread as well | The same | | 1.34, 1.41, 1.81 | **Rejected.** An arena cannot reuse another's memory, so a cache that one thread warms and others replace could double |
+| A shorter request: no `shield`, no callback for each task, cached query and preferences, `Caller` as a struct | 3 nodes, keep-alive: GIL µs of the loop | 502, 505 | 472, 470 | 6% |
+| [BLAKE3 of a whole round](../src/fedkin/compiled/digests.py) in one call | The same: GIL acquisitions of the round's thread for each sync | 2.2 | 0.2 | Preparation 20 and 21 ms to 18 and 20, and no more syncs/s. It is for a contended GIL. 48 µs for 206 KB against the library's 42, and 93 with AVX2 alone |
+| A quarter of the queue delay between rounds, instead of half; none | The same: syncs/s | 2,858, 2,551 | 2,802, 2,877; 3,253, 2,864 | Not kept: within the noise, and 15 nodes [need the interval](grid.md) |
+| `statvfs` four times a second instead of for each write | | | | Reverted. A test showed that another program can take the reserve in between |
+
+Requests are still one task each. Their profile is flat: the lineage's JSON is 11% of the loop, and no other part is above 5%. A batched path would be a second copy of authentication, admission, quotas,
+base versions, shapes and token renewal, for about 0.2 of the remaining 0.55 ms. It was not built, since 15 nodes divide that cost by 15, unlike those of rounds and checkpoints.
+
+## Ending the collapse
+
+| Feedback | Change |
+|---|---|
+| A shared blend that was 1 s late became one blend for each federation, and freed its slot for more rounds | It keeps its slot for 2 s. Above 32 separate blends no round starts, so admission refuses uploads |
+| A holder that lacked a few inputs separated each of their federations, which requested all slices again | With over two such federations, the next holder gets only the open rows. A separated row keeps its finished slices |
+| Each federation had its own thread and channel on each link | Four federations at a time for each link, in turn. Shared requests never wait for them |
+| Every late request was hedged | A node hedges 10 times a second, in bursts of 20 |
+| Reads needed displaced inputs, which a cache with 25% spare had evicted | The spare is 100%, if `cache_bytes` allows |
+
+These come from the machines' profiles and metrics, and have unit tests. None was measured by itself: 15 nodes on six cores do not collapse (404 syncs/s with 600 in progress, 436 with 3,600), because handshakes run out of CPU first.
+With the GIL slowed five times and nodes paused at random, the checked generator ran out of CPU before the nodes did.
+
+## Free-threaded Python
+
+conda-forge's builds with OpenSSL 3.6, against 3.11 with OpenSSL 3.0. The data is in memory, which adds 0.5 ms for large models. Two runs each: syncs/s (CPU ms).
+
+| | 3.11 | 3.14 | 3.14, free-threaded |
+|---|---|---|---|
+| 1 node, 11,000 parameters, keep-alive | 2,524, 2,296 (0.72, 0.78) | 2,944, 2,797 (0.62, 0.65) | 3,050, 3,189 (0.71, 0.68) |
+| 5 nodes, 200,000 parameters, limited by the cores | 782, 781 (5.87, 5.64) | 770, 834 (5.71, 5.20) | 784, 737 (5.68, 5.75) |
+
+Free threading now adds 9% to 3.14, where it added 50 to 70% for release 0.4.0: most of what still holds the GIL is the one event loop, whose CPU time it raises by 20 to 35%. `zstandard` has no wheel for it, and comes from conda-forge.
+
+## Bugs found on the way
+
+- The cache's target was up to a second old, and so was 0 at the start of a first burst. A scan then evicted the inputs of current models.
+- Displaced slices and interrupted bodies stayed in memory after their client's erasure.
+- Each node enforced `max_storage_bytes` alone. A round's row now carries the highest ordinal that the limit allows, and the ledger rejects the rest.
