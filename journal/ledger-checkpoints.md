@@ -57,7 +57,7 @@ The wall time includes waits for a core. 0.4.0 ran a copy of the script without 
 | Stall when idle | 36 (15) ms | 35 (2) ms | 9 (2) ms | 11 (5) ms |
 | Enrollments and syncs | 68 (42) ms | 15 (3) ms | 12 (3) ms | 25 (8) ms |
 | Expiry scan | 123 (22) ms | 33 (18) ms | 26 (19) ms | 36 (12) ms |
-| Erasure | 490 (232) ms | 48 (25) ms | 179 (107) ms before the ids were stored apart | 34 (15) ms |
+| Erasure | 490 (232) ms | 48 (25) ms | 125 (69) ms | 34 (15) ms |
 | Its largest write-ahead log | 1,775 MiB | 3 MiB | 4 MiB | 4 MiB |
 | Installing a snapshot | 4,911 (3,391) ms | 65 (16) ms | 150 (17) ms | 110 (18) ms |
 | Its largest write-ahead log | 934 MiB | 11 MiB | 60 MiB | 9 MiB |
@@ -69,6 +69,7 @@ and for 199 (175) ms when the status and the metrics are read.
 
 - **Memory.** The profile is 3,800 bytes, the neighbors 512, the columns and the search's arrays 570, and the objects with the id and the token hash 400. The fragment index and the allocator take the rest. 5 KB needs a smaller profile.
 - **A restore or a `resume`** changes every client of its federation in one record and one checkpoint: 3.6 µs for each client in the rule, 2 µs in the checkpoint's list, and 9 KB in one transaction. It would have to become a scan, like the expiry.
+- **An erasure** still scans the inputs of all models in one record: 46 to 69 ms for 1,000,000 clients. An index of 16-bit hashes took 9 ms in a test, for 64 bytes per client.
 - **Deleting a federation** frees its clients at once: 150 to 200 ms for 1,000,000.
 - **A snapshot** is still a file on both nodes, 4.8 KB for each client, sent in chunks of 2 MiB. The definitions of all federations are installed in one transaction.
 - **The first minute after a start** has stalls of 100 to 170 ms of wall time with 1,000,000 clients, while the repair scan, the scrub and the cache compete for the GIL and for three cores.

@@ -1,11 +1,14 @@
 """One array row for each federation, for the rules that run for every round or every progress record."""
 
+import bisect
 from typing import NamedTuple
 
 import numpy as np
 
 from fedkin.ledger.client_table import ClientTable
 from fedkin.ledger.row_types import DIRECTORY_DTYPE
+
+_SCAN_FIELDS = "federation_id", "expired_at_s", "expiry_interval_s"
 
 
 class DirectoryEntry(NamedTuple):
@@ -24,7 +27,10 @@ class DirectoryEntry(NamedTuple):
 
 
 class Directory:
-    """It is derived from the federations, and is not stored."""
+    """It is derived from the federations, and is not stored.
+
+    Its frequent methods run on the event loop, so they avoid NumPy's operations, which release the GIL.
+    """
 
     def __init__(self) -> None:
         self.rows = np.zeros(0, DIRECTORY_DTYPE)
@@ -41,7 +47,7 @@ class Directory:
         erased_upload_ids: list[int],
     ) -> None:
         federation_id = table.federation_id
-        index = int(self.federation_ids.searchsorted(federation_id))
+        index = bisect.bisect_left(self.federation_ids.data, federation_id)
         if federation_id not in self._referents:
             self.federation_ids = np.insert(self.federation_ids, index, federation_id)
             self.rows = np.insert(self.rows, index, np.zeros((), DIRECTORY_DTYPE))
@@ -60,13 +66,14 @@ class Directory:
 
     def list_due_scans(self, clock_s: float) -> list[int]:
         """Return the ids of the federations whose expiry scan is due, the most overdue first."""
-        delays_s = clock_s - self.rows["expired_at_s"] - self.rows["expiry_interval_s"]
-        indexes = np.flatnonzero(delays_s >= 0)
-        federation_ids: list[int] = self.federation_ids[
-            indexes[np.argsort(-delays_s[indexes], kind="stable")]
-        ].tolist()
-        return federation_ids
+        rows = zip(*(self.rows[name].tolist() for name in _SCAN_FIELDS), strict=True)
+        due = [
+            (interval_s - (clock_s - expired_at_s), federation_id)
+            for federation_id, expired_at_s, interval_s in rows
+            if clock_s - expired_at_s >= interval_s
+        ]
+        return [federation_id for _, federation_id in sorted(due)]
 
     def list_expired_pauses(self, clock_s: float) -> list[int]:
-        federation_ids: list[int] = self.federation_ids[self.rows["paused_until_s"] <= clock_s].tolist()
-        return federation_ids
+        rows = zip(self.federation_ids.tolist(), self.rows["paused_until_s"].tolist(), strict=True)
+        return [federation_id for federation_id, paused_until_s in rows if paused_until_s <= clock_s]

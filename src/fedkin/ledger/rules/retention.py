@@ -1,12 +1,11 @@
 """Pure decisions on ledger time and on what has expired."""
 
 import math
-
-import numpy as np
-from numpy.typing import NDArray
+from array import array
 
 from fedkin.ledger.client_table import ClientTable
 from fedkin.ledger.rules.ages import find_last_key, get_import_age
+from fedkin.ledger.rules.expiry_kernel import list_referenced_ids, merge_ids
 from fedkin.ledger.state import (
     ClusterState,
     ExpiryScan,
@@ -131,27 +130,11 @@ def _get_receipt_horizon(cluster: ClusterState, federation: Federation, scan: Ex
 
 def _scan_clients(scan: ExpiryScan, table: ClientTable, client_count: int) -> None:
     start, scan.next_client_index = scan.next_client_index, scan.next_client_index + client_count
-    upload_ids = list_referenced_ids(table, start, scan.next_client_index)
-    new_ids = np.append(upload_ids[upload_ids <= scan.upload_horizon], np.array(scan.new_input_ids, np.int64))
-    if not len(new_ids):
-        return
-    # The stable sort merges two sorted runs in linear time. np.unique would hash every id.
-    upload_ids = np.append(np.frombuffer(scan.pinned_upload_ids, np.int64), np.sort(new_ids))
-    upload_ids.sort(kind="stable")
-    is_first = np.ones(len(upload_ids), bool)
-    is_first[1:] = upload_ids[1:] != upload_ids[:-1]
-    scan.pinned_upload_ids, scan.new_input_ids = upload_ids[is_first].tobytes(), []
+    upload_ids = list_referenced_ids(table.header_address, start, scan.next_client_index, scan.upload_horizon)
+    if len(upload_ids) or scan.new_input_ids:
+        merged_ids = merge_ids(scan.pinned_upload_ids, upload_ids, array("q", scan.new_input_ids).tobytes())
+        scan.pinned_upload_ids, scan.new_input_ids = merged_ids.tobytes(), []
 
 
-def list_referenced_ids(table: ClientTable, start: int, stop: int) -> NDArray[np.int64]:
-    """Return the ids of the latest uploads and of the current models' inputs in a range of clients."""
-    clients = table.columns[start:stop]
-    uploads, models, replaced_ids = clients["upload"], clients["model"], clients["replaced_upload_id"]
-    return np.concatenate(
-        [
-            uploads["upload_id"][uploads["federation_id"] != 0],
-            models["own_upload_id"][models["federation_id"] != 0],
-            replaced_ids[(uploads["sequence"] < clients["last_sequence"]) & (replaced_ids != 0)],
-            table.list_neighbor_ids(start, stop)[0],
-        ]
-    )
+def compile_expiry_kernels() -> None:
+    _scan_clients(ExpiryScan(1, 0, 0.0, new_input_ids=[1]), ClientTable("", 1), 0)
