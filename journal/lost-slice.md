@@ -26,7 +26,7 @@ Only the last was built. The second misses the goal of 5 s on paper. Each surviv
 | Decision | Reason |
 |---|---|
 | To a coordinator, all stand-ins are one more holder | Frames, caches and the distribution know nothing of them, and no decoded byte can reach a durability count |
-| Nothing is decoded before it is requested | A burst requests everything at once, and without one a sync decodes only its own inputs. There is no backlog |
+| Nothing is decoded before it is requested | A burst requests everything at once, and without one a sync decodes only its own inputs. [That was wrong](#the-rare-inputs) |
 | A round's own uploads travel in its request | They are uncommitted and may be on no disk yet |
 | Blenders pull their parts, and decoders keep a slice meanwhile | Pushing needs agreement on who blends what. With pulls, a disagreement only repeats work |
 | The number of parts ignores which nodes are up | A further failure moves that node's part alone |
@@ -54,3 +54,29 @@ decides whether the goal holds. **It has not been measured on separate machines.
 
 `python -m faults run DIRECTORY --nodes 9 --only slice --faults 16 --syncs-per-s 10 --client-count 40` fails all holders of a slice and one stand-in. One run of 875 syncs
 violated no promise, and the library's longest sync took 1.6 s.
+
+## The rare inputs
+
+On [separate machines](vendor-load.md) the lost slice had not drained after 90 s, at only 65 to 100 decodes a second on each node. No link or disk was busy. "Nearly all are requested within two seconds"
+is the wrong measure: a round has over 300 inputs, so it waits for a decode until 99.7% are done, and neighbors are far from uniform. Each such wait is two more calls and a disk read, in batches of a few uploads.
+It makes the blend late, so later uploads are only stored, reach no stand-in, and are misses too.
+
+Now a stand-in that is asked for a part of a slice without a reachable holder loads that part of all latest uploads, and then of each new one. All go by upload id, so they share each decode.
+
+| 3,000 clients, 40 syncs/s, small models with the usual number of parts | On request | In bulk |
+|---|---|---|
+| 9 nodes: calls for decoded parts and for fragments, by each survivor | 1,093 | 43 |
+| 9 nodes: CPU time of each survivor in that burst; in the next | 4.0 s; 3.2 s | 2.8 s; 2.9 s |
+| 15 nodes, on saturated cores: p50; maximum | 4.1 s; 10.1 s | 1.1 s; 5.4 s |
+| 15 nodes: late blends; `model_pending` | 177; 78 | 65; 5 |
+
+One run each, on three shared cores. The 15 nodes had a maximum of 2.2 to 4.1 s without a failure.
+
+Two smaller changes came first, when I took the cause for the interpreter's time:
+
+| Change, by itself | Gain |
+|---|---|
+| A stream starts a load every 0.1 s at most, unless several batches wait | At the goal's rate, 240 instead of 1,200 calls a second from each node (`experiments/failover/count_part_loads.py`). None at 40 syncs/s |
+| Parts with under 3 MiB of inputs are blended on the event loop | The degraded burst took 1.6 instead of 2.0 times the CPU time of the healthy one, in runs that differ by 15% anyway |
+
+The tests of a stand-in with a disk fault had become weak: a random byte chose the decoder, so the faulty node mostly had no work. They now assign everything to it.

@@ -34,3 +34,21 @@ compresses log entries and the cluster's row, and always sends a longer heartbea
 
 My first episodes restarted several nodes within one fault. The checker takes a fault of a majority for an outage, and excuses errors during it. Each
 restart is now an episode of its own, so all timing checks apply.
+
+## Measured
+
+Three cores that were shared with other work, one run each.
+
+`python -m faults run DIRECTORY --nodes 5 --only upgrade --faults 19 --syncs-per-s 20 --client-count 60` upgrades three nodes, returns them, upgrades all, finalizes, and begins the next upgrade.
+In between it wipes or cuts the power of two nodes, so nodes of both releases installed snapshots in the mixed cluster. Its 2,840 syncs violated no promise. The library's longest one took 0.29 s
+during the ten upgrades of a node, and 0.84 s during the three returns.
+
+`benchmarks/upgrade.py OLD_COMMAND --history-syncs 8000` upgrades three TLS nodes of 0.4.0 with 12,000 clients of 2,000 parameters and 20,000 syncs of history, under 20 syncs/s by that release's clients.
+
+| Step | Time |
+|---|---|
+| All nodes stop | 2.9 s |
+| All start, convert and serve, after `fedkin compile` | 6.5 s |
+| Longest of 800 syncs, none of which raised | 10.4 s |
+
+The clients' default timeout is 15 s, so the nodes must be started within about 4 s of their exit. A longer history was not measured.

@@ -69,6 +69,5 @@ ratio of 4 for slow leaders never separates. So a leader also hands over if the 
 
 ## Not done
 
-`election_timeout_ms`, the three running rounds and the three sequential handshakes of a link ignore the round trip. etcd reads its election timeout only at its
-start, when a node has few samples or none, and one inflated sample would slow every later failover.
+The three sequential handshakes of a link ignore the round trip. etcd's election timeout [follows it now](failure-detection.md).
 The gains of the hedge delays and of the holder's longer wait were not measured separately. Nothing was measured between machines.
