@@ -31,6 +31,7 @@ CPU time of one thread, on a shared machine with a load average of 80 to 120.
 | Change | Before | After |
 |---|---|---|
 | Rows as bytes, and the history's rows with NumPy | 30 µs for each sync on the event loop (0.4.0: 12 to 18) | 8 µs, in steps of 512 clients |
+| A kernel encodes the rows, and another adds their checksums without the GIL | 14 µs with the GIL for each sync, in both threads and without SQLite's binding | 5 µs |
 | The sum that reveals mixed checkpoints follows each change | A pass over all clients each second: 14 ms for 200,000 in 0.4.0 | None |
 | A replay yields after 5 ms, not after 256 entries | 254 ms with 400,000 clients during an expiry scan | 17 ms with 1,000,000 |
 | An erasure's scan with vector comparisons alone | 100 ms for 1,000,000 clients | 99 ms. The scan waits for memory |
@@ -46,21 +47,21 @@ While a node loads, a thread answers `/healthz`. It starts after 2 s, because a 
 
 ## Results
 
-`python -m benchmarks.large_fleet`: three nodes on three shared cores, with their **files in memory**, and 192 parameters. One run each. A stall is the longest on any node, as wall time, and in parentheses as CPU time of the event loop.
+`python -m benchmarks.large_fleet`: three nodes on three shared cores, with their **files in memory**, and 192 parameters. One run each, and two with 1,000,000: the table has both or the worse, but for the erasure only the run after its last change. A stall is the longest on any node, as wall time, and in parentheses as CPU time of the event loop.
 The wall time includes waits for a core. 0.4.0 ran a copy of the script without its archive options.
 
 | | 0.4.0, 200,000 | 200,000 | 1,000,000 | 200,000 in 1,000 federations |
 |---|---|---|---|---|
 | Memory for each client, without the slice cache | 9.6 KB | 6.0 KB | 5.8 KB | 6.9 KB |
-| Ready after a start | 17 s | 20 s | 52 s | 21 s |
+| Ready after a start | 17 s | 20 s | 52 and 73 s | 21 s |
 | `/healthz` answers after | 8.4 s | 4.9 s | 4.3 s | 4.3 s |
-| Stall when idle | 36 (15) ms | 35 (2) ms | 9 (2) ms | 11 (5) ms |
-| Enrollments and syncs | 68 (42) ms | 15 (3) ms | 12 (3) ms | 25 (8) ms |
+| Stall when idle | 36 (15) ms | 35 (2) ms | 24 (20) ms | 11 (5) ms |
+| Enrollments and syncs | 68 (42) ms | 15 (3) ms | 19 (15) ms | 25 (8) ms |
 | Expiry scan | 123 (22) ms | 33 (18) ms | 26 (19) ms | 36 (12) ms |
 | Erasure | 490 (232) ms | 48 (25) ms | 125 (69) ms | 34 (15) ms |
 | Its largest write-ahead log | 1,775 MiB | 3 MiB | 4 MiB | 4 MiB |
-| Installing a snapshot | 4,911 (3,391) ms | 65 (16) ms | 150 (17) ms | 110 (18) ms |
-| Its largest write-ahead log | 934 MiB | 11 MiB | 60 MiB | 9 MiB |
+| Installing a snapshot | 4,911 (3,391) ms | 65 (16) ms | 150 (17) and 391 (25) ms | 110 (18) ms |
+| Its largest write-ahead log | 934 MiB | 11 MiB | 60 and 147 MiB, on the sender | 9 MiB |
 
 A cluster created 4,096 federations in 58 s, and a client synced in each. An idle federation takes 30 KB, or 80 KB once it has synced, and 14 to 17 µs of CPU time each second. With 4,096, an idle node stalls for up to 58 (28) ms,
 and for 199 (175) ms when the status and the metrics are read.
@@ -71,5 +72,5 @@ and for 199 (175) ms when the status and the metrics are read.
 - **A restore or a `resume`** changes every client of its federation in one record and one checkpoint: 3.6 µs for each client in the rule, 2 µs in the checkpoint's list, and 9 KB in one transaction. It would have to become a scan, like the expiry.
 - **An erasure** still scans the inputs of all models in one record: 46 to 69 ms for 1,000,000 clients. An index of 16-bit hashes took 9 ms in a test, for 64 bytes per client.
 - **Deleting a federation** frees its clients at once: 150 to 200 ms for 1,000,000.
-- **A snapshot** is still a file on both nodes, 4.8 KB for each client, sent in chunks of 2 MiB. The definitions of all federations are installed in one transaction.
+- **A snapshot** is still a file on both nodes, 4.8 KB for each client, sent in chunks of 2 MiB. With 1,000,000 it took 2 to 3 minutes, and the sender's write-ahead log grows while it writes the file. The definitions of all federations are installed in one transaction.
 - **The first minute after a start** has stalls of 100 to 170 ms of wall time with 1,000,000 clients, while the repair scan, the scrub and the cache compete for the GIL and for three cores.

@@ -19,7 +19,7 @@ from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.replica_check import DigestReply, ReplicaCheck
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.checkpoints import read_state
-from fedkin.ledger.database.clients import copy_client, write_clients
+from fedkin.ledger.database.clients import copy_clients, write_clients
 from fedkin.ledger.database.damage import DamagedDatabaseError, decode_row, encode_row
 from fedkin.ledger.database.tables import ClusterRow
 from fedkin.ledger.ledger import Ledger
@@ -234,7 +234,7 @@ def test_diverged_node_does_not_answer_while_the_log_is_full(tmp_path):
                 cluster.stop_node(index)
             (stored,) = read_state(connection, path, 3).federations["f"].clients_by_index
             stored.base_version = 7
-            write_clients(connection, [copy_client(stored)])
+            write_clients(connection, copy_clients([stored]), {stored.table.federation_id})
         (tmp_path / "upgraded").touch()
         for index in range(3):
             cluster.start_node(index, wait=False)

@@ -228,7 +228,7 @@ def generate_upload(generator, reference, holders):
     )
 
 
-def apply_round(generator, reference):
+def apply_round(generator, reference, can_hold_table=True):
     """Return a label for each row's outcome. A third of the rounds is applied again."""
     driver, labels = reference.driver, []
     holders = dict.fromkeys(generator.sample(range(3), generator.choice([1] + [2, 3] * 5)), 1)
@@ -236,7 +236,11 @@ def apply_round(generator, reference):
     record, names = driver.create_round(uploads), [(each.federation, each.client_id) for each in uploads]
     for _ in range(generator.choice([1, 1, 2])):
         table = driver.machine.state.federations[generator.choice(NAMES)].table
-        with table.profiles.lock_arrays(0) if generator.random() < 0.3 else contextlib.nullcontext():
+        with (
+            table.profiles.lock_arrays(0)
+            if can_hold_table and generator.random() < 0.3
+            else contextlib.nullcontext()
+        ):
             outcomes = [each[:3] for each in list_outcomes(driver.apply(record).applied_round, names)]
         assert outcomes == list(map(reference.apply_upload, uploads))
         labels += ((verdict, bool(model)) for verdict, _, model in outcomes)
@@ -302,7 +306,10 @@ async def test_rounds_agree_with_the_reference(seed, tmp_path):
         else:
             apply_other_record(generator, reference)
         if generator.random() < 0.05:
-            await replica.write_checkpoint()
+            table = replica.state.federations[generator.choice(NAMES)].table
+            with table.profiles.lock_arrays(0):  # The checkpoint must see the profiles that wait for it.
+                labels.update(apply_round(generator, reference, can_hold_table=False))
+                await replica.write_checkpoint()
             replica.database.close()
             replica = open_replica(tmp_path / "ledger")
             driver.machine = replica.machine

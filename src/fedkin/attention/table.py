@@ -176,6 +176,10 @@ class ProfileTable:
             row = bytes(self._row_bytes[client_index * PROFILE_SIZE : (client_index + 1) * PROFILE_SIZE])
             return (row or bytes(PROFILE_SIZE)) + self.suffixes.get(client_index, b"")
 
+    def is_row_complete(self, client_index: int) -> bool:
+        """Whether `arrays.rows` has the whole result of `get_profile`. The caller holds `WRITE_LOCK`."""
+        return client_index not in self._queued_writes and client_index not in self.suffixes
+
     def get_sketches(self, client_indexes: Sequence[int]) -> Float32Array:
         data = b"".join([self.get_profile(client_index)[:PROFILE_SIZE] for client_index in client_indexes])
         return np.frombuffer(data, PROFILE_DTYPE)["sketch"].astype(np.float32)

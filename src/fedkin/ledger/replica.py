@@ -11,7 +11,7 @@ import structlog
 
 from fedkin.ledger.database import Database
 from fedkin.ledger.database.checkpoints import begin_checkpoint
-from fedkin.ledger.database.clients import ClientCopy, copy_client
+from fedkin.ledger.database.clients import ClientCopies, copy_clients
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
     SuspectedDamageError,
@@ -99,25 +99,24 @@ class Replica:
             self._checkpoint_position, self.synced_attempt_horizon = position, attempt_horizon
             return True
 
-    async def _copy_changed_clients(self) -> list[ClientCopy]:
+    async def _copy_changed_clients(self) -> list[ClientCopies]:
         """Move all changes to `_unsynced`, and return copies of its clients at the current position.
 
         Records are applied between the steps of a pass, so the next pass copies their clients again.
         """
-        copies: dict[tuple[int, int], ClientCopy] = {}
+        copies = []
         for pass_index in range(_MAX_COPY_PASS_COUNT):
             self._unsynced.merge_later(later := self.machine.changes)
             self.machine.changes = Changes()
             clients = (later if pass_index else self._unsynced).list_clients(self.state)
             is_last = len(clients) <= _CLIENTS_PER_STEP or pass_index == _MAX_COPY_PASS_COUNT - 1
             for start in range(0, len(clients), _CLIENTS_PER_STEP):
-                for client in clients[start : start + _CLIENTS_PER_STEP]:
-                    copies[client.table.federation_id, client.index] = copy_client(client)
+                copies.append(copy_clients(clients[start : start + _CLIENTS_PER_STEP]))
                 if not is_last:
                     await asyncio.sleep(0)
             if is_last:
                 break
-        return [copy for key, copy in copies.items() if key[0] in self.state.federations_by_id]
+        return copies
 
     async def sync_history(self) -> None:
         """Return once the database has all history up to the current position. Raises `UnavailableError`."""

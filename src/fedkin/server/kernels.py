@@ -44,6 +44,7 @@ def _call_kernels() -> None:
     from fedkin.attention.blend import blend_parameters, blend_stream
     from fedkin.attention.inspection import inspect_payloads
     from fedkin.compiled.memory import get_address
+    from fedkin.ledger.database.clients import compile_client_kernels
     from fedkin.ledger.rules.retention import compile_expiry_kernels
     from fedkin.ledger.rules.rounds import compile_round_kernels
 
@@ -60,3 +61,4 @@ def _call_kernels() -> None:
     inspect_payloads([Sketcher(schema, payload)], [payload])
     compile_round_kernels()
     compile_expiry_kernels()
+    compile_client_kernels()

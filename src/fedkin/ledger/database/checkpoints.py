@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fedkin.ledger.audit_log import AuditLog, AuditRow
-from fedkin.ledger.database.clients import ClientCopy, copy_client, read_clients, write_clients
+from fedkin.ledger.database.clients import ClientCopies, copy_clients, read_clients, write_clients
 from fedkin.ledger.database.damage import (
     InvalidRowError,
     decode_row,
@@ -39,7 +39,8 @@ class Checkpoint(NamedTuple):
     cluster_row: bytes
     federation_rows: list[tuple[str, bytes]]
     audit_rows: list[tuple[int, bytes]]
-    clients: list[ClientCopy]
+    clients: list[ClientCopies]
+    """A later copy of a client replaces an earlier one."""
     definitions: list[FederationDefinition]
     """Not encoded, because they are large and nearly always stored already."""
     deleted_federations: list[str]
@@ -51,15 +52,15 @@ class Checkpoint(NamedTuple):
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
-    return begin_checkpoint(state, changes, list(map(copy_client, changes.list_clients(state))))()
+    return begin_checkpoint(state, changes, [copy_clients(changes.list_clients(state))])()
 
 
 def begin_checkpoint(
-    state: LedgerState, changes: Changes, clients: list[ClientCopy]
+    state: LedgerState, changes: Changes, clients: list[ClientCopies]
 ) -> Callable[[], Checkpoint]:
     """Return a function that completes the checkpoint in any thread, while records are applied.
 
-    `clients` are current copies of the changed clients. `changes` must not change until that call ends.
+    `clients` end with a current copy of each changed client. `changes` must not change until that call ends.
     """
     federations = [state.federations[name] for name in changes.federation_names & state.federations.keys()]
     counts = {name: each.table.upload_count for name, each in state.federations.items()}
@@ -102,7 +103,9 @@ def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None
     writer.executemany("DELETE FROM audit_log WHERE entry_id = ?", zip(checkpoint.removed_audit_ids))
     _replace_rows(writer, "federations", checkpoint.federation_rows)
     _replace_rows(writer, "audit_log", checkpoint.audit_rows)
-    write_clients(writer, checkpoint.clients)
+    federation_ids = set(checkpoint.history.federation_ids.values())
+    for copies in checkpoint.clients:
+        write_clients(writer, copies, federation_ids)
 
 
 def _replace_rows(writer: sqlite3.Connection, table: str, rows: Sequence[tuple[object, bytes]]) -> None:

@@ -8,50 +8,70 @@ See journal/ledger-checkpoints.md.
 import itertools
 import sqlite3
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from typing import Any, TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import msgspec
-from msgspec.structs import astuple
+import numpy as np
+from numpy.typing import NDArray
 
-from fedkin.ledger.client_table import ROW_BYTES, ClientTable
+from fedkin.attention.table import WRITE_LOCK
+from fedkin.ledger.client_table import ClientTable
 from fedkin.ledger.client_view import FIRST_SEQUENCE_BOUNDARY
-from fedkin.ledger.database.damage import InvalidRowError, add_checksum, decode_row, encode_row, verify_row
+from fedkin.ledger.database.client_kernel import REQUEST_STRUCT, add_checksums, encode_rows
+from fedkin.ledger.database.damage import InvalidRowError, decode_row, encode_row, verify_row
 from fedkin.ledger.database.tables import ROWS_PER_STATEMENT
 from fedkin.ledger.state import Client, Federation
 
 ROWS_PER_TRANSACTION = 1024
 
-ClientCopy: TypeAlias = tuple[tuple[Any, ...], bytes, bytes, bytes, bytes]
-"""The fields of `Client`, its row of `CLIENT_DTYPE`, its neighbors' ids and weights, and its profile."""
 _StoredClient: TypeAlias = tuple[Client, bytes, bytes, bytes, bytes]
+"""With its row of `CLIENT_DTYPE`, its neighbors' upload ids and weights, and its profile."""
 
 _ENCODER = msgspec.msgpack.Encoder(enc_hook=lambda table: table.federation_id)
 
 
-def copy_client(client: Client) -> ClientCopy:
-    """Return values that later records do not change, so that another thread can encode them."""
-    table, index = client.table, client.index
-    return (
-        astuple(client),
-        table.read_bytes(index, 0, ROW_BYTES),
-        *table.read_neighbors(index),
-        client.profile,
-    )
+class ClientCopies(NamedTuple):
+    """Encoded rows that lack only their checksums."""
+
+    keys: list[tuple[int, int]]
+    """The federation id and the index of each client."""
+    data: NDArray[np.uint8]
+    offsets: NDArray[np.int64]
 
 
-def write_clients(writer: sqlite3.Connection, copies: Iterable[ClientCopy]) -> None:
-    generation, iterator = read_generation(writer), iter(copies)
-    while group := list(itertools.islice(iterator, ROWS_PER_STATEMENT)):
-        values: list[object] = []
-        for copy in group:
-            table, _, index, *_ = copy[0]
-            values += generation, table.federation_id, index, add_checksum(_ENCODER.encode(copy))
+def copy_clients(clients: Iterable[Client]) -> ClientCopies:
+    keys, requests, values = [], bytearray(), bytearray()
+    with WRITE_LOCK:
+        for client in clients:
+            table, index, fields = client.table, client.index, _ENCODER.encode(client)
+            profile = b"" if table.profiles.is_row_complete(index) else client.profile
+            keys.append((table.federation_id, index))
+            requests += REQUEST_STRUCT.pack(table.header_address, index, len(fields), len(profile))
+            values += fields + profile
+        return ClientCopies(keys, *encode_rows(bytes(requests), bytes(values)))
+
+
+def compile_client_kernels() -> None:
+    add_checksums(*copy_clients([])[1:])
+
+
+def write_clients(writer: sqlite3.Connection, copies: ClientCopies, federation_ids: Collection[int]) -> None:
+    """Write the copies whose federation is one of `federation_ids`."""
+    add_checksums(copies.data, copies.offsets)
+    generation, data = read_generation(writer), copies.data.data
+    rows = [
+        (generation, *key, data[start:stop])
+        for key, (start, stop) in zip(copies.keys, itertools.pairwise(copies.offsets.tolist()), strict=True)
+        if key[0] in federation_ids
+    ]
+    for start in range(0, len(rows), ROWS_PER_STATEMENT):
+        group = rows[start : start + ROWS_PER_STATEMENT]
         # An upsert without a conflict target needs SQLite 3.35, and RHEL 9 has 3.34.
         writer.execute(
             "INSERT INTO clients (generation, federation_id, client_index, data) "
             f"VALUES {','.join(['(?,?,?,?)'] * len(group))} "
             "ON CONFLICT (generation, federation_id, client_index) DO UPDATE SET data = excluded.data",
-            values,
+            list(itertools.chain.from_iterable(group)),
         )
 
 

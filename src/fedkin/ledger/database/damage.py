@@ -43,10 +43,7 @@ class SuspectedDamageError(DamagedDatabaseError):
 
 
 def encode_row(value: object) -> bytes:
-    return add_checksum(msgspec.msgpack.encode(value))
-
-
-def add_checksum(data: bytes) -> bytes:
+    data = msgspec.msgpack.encode(value)
     return zlib.crc32(data).to_bytes(_CHECKSUM_BYTES) + data
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedkin.ledger.database.checkpoints import read_federations
-from fedkin.ledger.database.clients import copy_client, write_clients
+from fedkin.ledger.database.clients import ROWS_PER_TRANSACTION, copy_clients, write_clients
 from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.database.tables import (
     SCHEMA,
@@ -67,7 +67,9 @@ def _convert_state_tables(writer: sqlite3.Connection) -> None:
         for (data,) in writer.execute(query, (federation.name,)):
             if (row := decode_row("clients", data, ClientRow)).index == len(federation.clients):
                 federation.add_client(row.client_id).set_row(row)
-        write_clients(writer, map(copy_client, federation.clients_by_index))
+        for start in range(0, len(federation.clients), ROWS_PER_TRANSACTION):
+            copies = copy_clients(federation.clients_by_index[start : start + ROWS_PER_TRANSACTION])
+            write_clients(writer, copies, {federation.federation_id})
     for table in tables:
         writer.execute(f"DROP TABLE released_{table}")
 
