@@ -34,7 +34,7 @@ The code that edits etcd's files and relays Raft is still there. A seal needs a 
 
 ## When to switch
 
-My predecessor's draft required every node of the target. One dead machine then blocked every resize, including the one that should replace it.
+The first draft required every node of the target. One dead machine then blocked every resize, including the one that should replace it.
 Now the rule is the promise itself: the converted nodes' fragments, at the standard parity, must survive any minority of the target. For full copies a majority is enough, for nine nodes
 eight, and for fifteen twelve. New machines must all have started, or three nodes would switch to five of which two never existed.
 I first counted the wait for an absent node from the step's start. A cluster then switched from one node to three while an added one was restarting, and one more failure stopped it for 7 s. Each absence now gets 10 s.
@@ -83,8 +83,11 @@ is wiped and every upload is read. One client syncs only before the first resize
 |---|---|---|---|---|---|
 | 1, 3, 5, 9, 15, 5 | The wipes | 2,211 | 0.08 s | 1.5 s | 4.3 s |
 | 1, 3, 5, 9, 5, 3, 1 | Also a minority in each step | 1,951 | 0.03 s | 0.23 s | 0.46 s |
+| 5, 9, 15, 5, with 50,000 parameters and 4 syncs a second | The same | 1,496 | 0.14 s | 1.3 s | 1.9 s |
 
 In the first row the resizes took 7.5, 7.3, 8.5, 22 and 7.7 s, mostly to start processes, and no sync during them took over 2.5 s. The three above 3 s met etcd elections while
 seven wiped nodes rejoined, at a load average of 170.
 
 `python -m faults run DIRECTORY --nodes 3 --resize-from 1 --faults 45` ran 47 faults on a resized cluster, with power cuts and a start from copies, without a violation.
+
+Not measured: a conversion of many gigabytes, its effect on a burst, and anything between machines.

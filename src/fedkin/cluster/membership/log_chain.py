@@ -10,18 +10,16 @@ import structlog
 from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig
-from fedkin.cluster.etcd.process import connect_to_members
 from fedkin.cluster.generations import (
     derive_config,
     is_member_of,
     list_linked_members,
     list_logged_configurations,
 )
+from fedkin.cluster.membership.log_client import connect_to_log
 from fedkin.cluster.membership.log_directories import remove_unused_logs, save_members, verify_founder
-from fedkin.cluster.membership.membership import GetEtcdClusterId, Membership
-from fedkin.cluster.membership.remote_log import RemoteLog
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, GenerationPeers, PeerError, Peers, PeerStatus
-from fedkin.ledger.etcd.log import EtcdLog
+from fedkin.cluster.membership.membership import Membership
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.ledger.log.interface import (
     RETRY_DELAY_S,
     Log,
@@ -40,7 +38,6 @@ from fedkin.protocol.messages import MAX_NODE_COUNT
 _MAX_SEAL_DELAY_S = 1.0
 """A node that applies no entry for this long, while a peer is in a later generation, takes a snapshot."""
 _RESTART_DELAY_S = 2.0
-_CALL_TIMEOUT_S = 1.0
 
 _logger = structlog.get_logger()
 
@@ -317,7 +314,7 @@ class LogChain:
         """Keep the log in `_logs` until cancelled."""
         config, generation = derive_config(self._config, configuration), configuration.generation
         if not is_member_of(self._config, configuration):
-            self._logs[generation] = await _connect_to_log(config, self._peers, resources)
+            self._logs[generation] = await connect_to_log(config, self._peers, resources)
             resources.callback(self._logs.pop, generation)
             await asyncio.Future()
         if (resize := self._cluster.resize) and self._is_pending_target(configuration):
@@ -330,34 +327,6 @@ class LogChain:
         self._logs[generation] = await membership.join()
         resources.callback(self._logs.pop, generation)
         await membership.run()
-
-
-async def _connect_to_log(config: NodeConfig, peers: Peers, resources: AsyncExitStack) -> Log:
-    """Return the log of `config` for a node that is not one of its members."""
-    members = GenerationPeers(peers, config.generation)
-    if config.node_count == 1:
-        return RemoteLog(members)
-    cluster_id = await _fetch_cluster_id(members, config.node_count)
-    for connection in (connections := connect_to_members(config)):
-        connection.cluster_id = cluster_id
-        resources.callback(connection.close)
-    log = EtcdLog(connections, config.node_index, _wait_for_election)
-    resources.push_async_callback(log.close)
-    return log
-
-
-async def _wait_for_election(delay_s: float, /, *, is_disconnected: bool = False) -> None:
-    """Only members replace a leader."""
-    await asyncio.sleep(delay_s)
-
-
-async def _fetch_cluster_id(members: GenerationPeers, node_count: int) -> int:
-    """A later generation may use the same ports."""
-    while True:
-        for index in filter(members.is_alive, set(range(node_count)) - {members.node_index}):
-            with suppress(PeerError):
-                return (await members.call(index, GetEtcdClusterId(), int, timeout_s=_CALL_TIMEOUT_S))[0]
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
 async def _wait_until(condition: Callable[[], bool]) -> None:
