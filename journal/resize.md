@@ -82,8 +82,9 @@ is wiped and every upload is read. One client syncs only before the first resize
 | Sizes | Faults | Syncs | Median | p99 | Longest |
 |---|---|---|---|---|---|
 | 1, 3, 5, 9, 15, 5 | The wipes | 2,211 | 0.08 s | 1.5 s | 4.3 s |
+| The same, at a later commit | The wipes | 2,752 | 0.13 s | 1.6 s | 2.8 s |
 | 1, 3, 5, 9, 5, 3, 1 | Also a minority in each step | 1,951 | 0.03 s | 0.23 s | 0.46 s |
-| 5, 9, 15, 5, with 50,000 parameters and 4 syncs a second | The same | 1,496 | 0.14 s | 1.3 s | 1.9 s |
+| 5, 9, 15, 5, with 50,000 parameters and 4 syncs a second | Also a minority in each step | 1,496 | 0.14 s | 1.3 s | 1.9 s |
 
 In the first row the resizes took 7.5, 7.3, 8.5, 22 and 7.7 s, mostly to start processes, and no sync during them took over 2.5 s. The three above 3 s met etcd elections while
 seven wiped nodes rejoined, at a load average of 170.
