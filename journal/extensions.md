@@ -63,6 +63,18 @@ Earlier uploads pull the new part toward its initial values, so the first client
 | 5 | `int8` | 6 | 12 | 1,729 | 0 | 0 |
 | 7 | `float32` | 4 | 18 | 851 | 0 | 0 |
 
+## A restore from before an extension
+
+The first design let a restore drop later extensions without a word. Every updated client was then refused, with the advice to empty its state directory. And `resume`,
+which enrolls later clients again, gave their version 0 the shape of that moment: one version had two digests.
+
+| Option | Result |
+|---|---|
+| **`--replace` takes the shapes of the federation that it replaces** | No client notices. Other restores have no source for the initial values, so the archive's chain and the saved state count the extensions, and `restore` reports the missing ones |
+| Refuse `resume` until they are repeated | It would block a recovery for want of a file |
+| Keep the order of enrollments, so that version 0 keeps its shape | Neither the chain nor the saved state has that order. It needs a field in every credential, for one version that the restored federation never serves as current |
+| **Version 0 of a client that the backup lacks is expired, in an extended federation** | Like its other lost versions. While a lost extension is not repeated, version 0 still has the backup's shape |
+
 ## Smaller decisions
 
 - **The shape of an upload is one byte of its attempt id,** valid from the log position of the first extension. No row, column or history page changes.

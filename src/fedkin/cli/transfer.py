@@ -338,6 +338,11 @@ def _print_missing_changes(
         click.echo(f"  {text}: {', '.join(client_ids) or ('unknown' if missing.unknown_cause else 'none')}")
     for key, value in missing.settings.items():
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
+    if missing.extension_count:
+        click.echo(
+            f"The backup lacks {missing.extension_count} extensions of the model, so clients of those shapes "
+            "will be refused. Before 'resume', repeat each 'extend' or 'extend-catalog' with the same file."
+        )
     if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
     for warning in missing.local.warnings:

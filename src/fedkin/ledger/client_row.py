@@ -66,6 +66,8 @@ class RestoreMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
     next_sequence: int | None = None
     closed_ranges: tuple[tuple[int, int], ...] = ()
     """The gaps that `used_sequences` has dropped since. The last one covers all beyond the limit."""
+    is_enrolled_later: bool = False
+    """Whether that backup or an earlier restored one lacked the client."""
 
 
 class ClientQueries:

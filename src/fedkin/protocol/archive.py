@@ -98,6 +98,7 @@ class ControlRecord(ArchiveObject, frozen=True):
     """The records from this index on hold every client. None until the owner has written them all."""
     time_ms: Counter = 0
     """Unix time of the write. It is the only field in which two nodes' copies of a record differ."""
+    extension_count: int = 0
 
 
 class BackupProgress(Struct, frozen=True, array_like=True):

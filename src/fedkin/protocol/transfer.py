@@ -271,6 +271,7 @@ class PhaseStatus(Struct, frozen=True):
     """None from a node before release 0.5.0."""
     backfill: BackfillCursor | None = None
     """Set while the old uploads and lineages of its import are incomplete."""
+    extension_count: int = 0
 
     @property
     def has_served(self) -> bool:

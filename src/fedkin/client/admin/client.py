@@ -109,9 +109,11 @@ class AdminClient(TokenApi, ReplacementApi):
             history_id=status.history_id,
             generation=status.settings_generation,
         )
-        return self._fetch_message(
+        info = self._fetch_message(
             Request("PUT", path, [schema.header, schema.pack(parameters)]), FederationInfo
         )
+        self.local_files.save_federation(name)
+        return info
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""

@@ -22,6 +22,7 @@ class LocalChanges:
     settings: FederationSettings | None = None
     is_deleted: bool = False
     warnings: list[str] = field(default_factory=list)
+    extension_count: int = 0
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
         for client_id, state in states.items():
@@ -80,6 +81,12 @@ class MissingChanges:
         return {
             key: value for key, value in msgspec.to_builtins(latest).items() if restored.get(key) != value
         }
+
+    @property
+    def extension_count(self) -> int:
+        """The number of later extensions. They are reported, since neither source has their parameters."""
+        latest_count = self.plan.head.extension_count if self.plan.head else self.local.extension_count
+        return max(0, latest_count - self.status.extension_count)
 
     def compute_counter_floor(self, time_s: float) -> int:
         """Return a number above every version that the backup, the files or the clock's `time_s` know of."""

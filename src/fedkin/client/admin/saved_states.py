@@ -41,6 +41,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     undated_erasures: dict[str, Counter]
     """By client_id, the `erased_sequence` of an erasure by release 0.2.0, which has no time."""
     end: Literal["deleted", "moved"] | None = None
+    extension_count: Counter = 0
 
     @classmethod
     def from_clients(
@@ -60,6 +61,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
                 for each in clients
                 if each.erased_sequence and not each.erased_time_ms
             },
+            extension_count=status.extension_count,
         )
 
     def add_credentials(self, other: "SavedState") -> "SavedState":
@@ -71,6 +73,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
         changes = LocalChanges(
             dict(self.credentials), self.time_s, self.counter_floor, self.settings, self.end == "deleted"
         )
+        changes.extension_count = self.extension_count
         for client in clients:
             if client.erased_sequence < self.undated_erasures.get(client.client_id, 0):
                 changes.add_states({client.client_id: CredentialState(0, 0, None, 1)})

@@ -76,9 +76,10 @@ def check_status(directory: StateDirectory, status: ClientStatus) -> None:
 
 
 def create_foreign_schema_error(directory: StateDirectory) -> ConfigurationError:
-    return _create_foreign_state_error(
+    error = _create_foreign_state_error(
         directory, "its tensors differ from those of the federation, or its encoding or initial parameters do"
     )
+    return ConfigurationError(f"{error} If a restore has lost an extension, the operator must repeat that.")
 
 
 def _create_foreign_state_error(directory: StateDirectory, cause: str) -> ConfigurationError:

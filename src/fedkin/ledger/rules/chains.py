@@ -11,6 +11,7 @@ from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.records import (
     CredentialRecord,
     ErasureRecord,
+    ExtensionRecord,
     PartitionRecord,
     PhaseRecord,
     SettingsRecord,
@@ -21,7 +22,9 @@ from fedkin.protocol.archive import ArchivedCredential, ArchivedPhase, ControlRe
 from fedkin.protocol.messages import Phase
 from fedkin.protocol.schema import compute_digest
 
-ControlChange = CredentialRecord | ErasureRecord | PartitionRecord | SettingsRecord | PhaseRecord
+ControlChange = (
+    CredentialRecord | ErasureRecord | ExtensionRecord | PartitionRecord | SettingsRecord | PhaseRecord
+)
 
 _ARCHIVED_PHASES: dict[Phase, ArchivedPhase] = {
     "active": "active",
@@ -114,6 +117,7 @@ def _create_record(
         credential_time_ms=lifecycle.credential_time_ms,
         credentials={client.client_id: _describe_credential(client) for client in clients},
         base_index=chain.first_index if chain.archived_round_id or not chain.has_later_changes else None,
+        extension_count=len(federation.definition.earlier_shapes),
     )
 
 

@@ -121,7 +121,9 @@ def apply_credentials(
         client.credential_generation += 1
         changes.mark_client_changed(federation, client, state.cluster.position)
     if record.counter_floor:
-        lifecycle.raise_counters(state, changes, federation, record.counter_floor, first_new_index)
+        lifecycle.raise_counters(
+            state, changes, federation, record.counter_floor, first_new_index, is_enrollment=True
+        )
     overriding_ids = federation.lifecycle.overriding_client_ids
     overriding_ids[:] = [each for each in overriding_ids if each not in replaced_ids]
     changes.federation_names.add(federation.name)

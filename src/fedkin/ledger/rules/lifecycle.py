@@ -234,6 +234,7 @@ def raise_counters(
     first_index: int = 0,
     *,
     keeps_marks: bool = False,
+    is_enrollment: bool = False,
 ) -> None:
     """Give each client's current model a version above any that it can have received after the backup.
 
@@ -244,10 +245,11 @@ def raise_counters(
     versions, has_model = table.get_versions(first_index), rows["model"]["federation_id"] != 0
     sequences = np.where(rows["last_sequence"] > 0, rows["last_sequence"], rows["upload"]["sequence"])
     for client, sequence, version in zip(clients, sequences.tolist(), versions.tolist(), strict=True):
-        mark = client.restore_mark if keeps_marks else None
-        client.restore_mark = (
-            replace(mark, sequence_floor=floor) if mark else RestoreMark(sequence, version, floor)
-        )
+        if (mark := client.restore_mark) and keeps_marks:
+            client.restore_mark = replace(mark, sequence_floor=floor)
+        else:
+            is_enrolled_later = mark.is_enrolled_later if mark else is_enrollment
+            client.restore_mark = RestoreMark(sequence, version, floor, is_enrolled_later=is_enrolled_later)
         changes.clients[table.federation, client.index] = client
     versions = np.maximum(floor, versions + 1)
     rows["base_version"][~has_model] = versions[~has_model]

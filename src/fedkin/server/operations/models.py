@@ -158,6 +158,10 @@ class ModelReader:
                 f"version {version} does not exist: "
                 f"client {client.client_id!r} has versions 0 to {client.version}"
             )
+        mark = client.restore_mark
+        if version == 0 and runtime.shapes.newest_index and mark and mark.is_enrolled_later:
+            # An enrollment that the restore has lost may have given version 0 another shape.
+            raise ExpiredError(f"version 0 is unknown, since the restored backup lacks {client.client_id!r}")
         if client.is_initial_version(version):
             return create_initial_model(runtime, client, version).info
         if client.is_version_erased(version):

@@ -105,4 +105,5 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         lifecycle.counter_floor,
         archive_state=get_archive_state(config, state, federation.name),
         backfill=backfill.get_cursor() if (backfill := lifecycle.pending_backfill) else None,
+        extension_count=len(federation.definition.earlier_shapes),
     )

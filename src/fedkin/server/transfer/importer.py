@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 
+from msgspec.structs import replace
+
 from fedkin.ledger.records import (
     BackfillStartRecord,
     HistoryKey,
@@ -16,7 +18,7 @@ from fedkin.ledger.rules.export_checks import check_export_definition, decode_ro
 from fedkin.ledger.rules.imports import check_rows
 from fedkin.ledger.state import Federation, ImportProgress
 from fedkin.protocol.errors import ConflictError
-from fedkin.protocol.schema import view_bytes
+from fedkin.protocol.schema import compute_digest, view_bytes
 from fedkin.protocol.transfer import (
     ExportBase,
     ExportDefinition,
@@ -55,6 +57,9 @@ class Importer:
         precondition.check_history(self._context, old)
         if old and (self._get_history_id(old) == replaced_history_id or _is_outdated(old, definition)):
             deletions = [create_deletion_record(old)]
+        if old and deletions and (extended := _add_later_shapes(definition, old)):
+            with reject_invalid():
+                shapes = await asyncio.to_thread(check_export_definition, definition := extended)
         if deletions or not old:
             payload, settings = view_bytes(definition.initial_payload), definition.settings
             await self._node.admin.commit_creation(
@@ -159,6 +164,26 @@ class Importer:
                 f"federation {name!r} already exists in this cluster, and is {lifecycle.phase}"
             )
         return lifecycle.imported
+
+
+def _add_later_shapes(definition: ExportDefinition, replaced: Federation) -> ExportDefinition | None:
+    """Return `definition` with the extensions that only `replaced` has. Its clients still upload in those."""
+    later, count = replaced.definition, len(definition.earlier_shapes)
+    if (
+        (replaced.lifecycle.origin_id, replaced.settings.encoding)
+        != (definition.origin_id, definition.settings.encoding)
+        or len(later.earlier_shapes) <= count
+        or later.earlier_shapes[:count] != definition.earlier_shapes
+        or later.earlier_shapes[count].tensors != definition.tensors
+        or later.earlier_shapes[count].initial_digest != compute_digest(definition.initial_payload)
+    ):
+        return None
+    return replace(
+        definition,
+        tensors=later.tensors,
+        initial_payload=later.initial_payload,
+        earlier_shapes=later.earlier_shapes,
+    )
 
 
 def _is_outdated(federation: Federation, definition: ExportDefinition) -> bool:

@@ -1,0 +1,64 @@
+"""Restores of a backup that precedes an extension."""
+
+import pytest
+
+from fedkin import ExpiredError
+from fedkin.client.transfer.backup import back_up_federation
+from fedkin.testing import LocalCluster
+from tests.client.fixtures import create_federation, single_node
+from tests.extension.fleet import EQUAL_WEIGHTS, check_model, create_parameters
+from tests.transfer.commands import run_command
+
+__all__ = ["create_federation", "single_node"]
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_replacing_restore_keeps_later_shapes_and_changes_no_version_0(
+    single_node, create_federation, tmp_path, encoding
+):
+    federation = create_federation(single_node, create_parameters(0), encoding=encoding, **EQUAL_WEIGHTS)
+    admin, name, path = single_node.admin, federation.name, tmp_path / "backup"
+    clients = {client_id: federation.create_client(client_id) for client_id in ("a", "unused")}
+    clients["a"].sync(create_parameters(0, 1))
+    back_up_federation(admin, name, path)
+    shape_indexes = {"a": 2, "unused": 0}
+    # `resume` enrolls the later clients again, in the order of their ids.
+    for shape_index, client_id in enumerate("zyx"):
+        admin.extend_federation(name, create_parameters(shape_index))
+        clients[client_id], shape_indexes[client_id] = federation.create_client(client_id), shape_index
+    initial_digests = {key: client.get_model(version=0).digest for key, client in clients.items()}
+    clients["a"].sync(create_parameters(2, 2))
+    shapes = admin.get_federation(name).list_shapes()
+    for _ in range(2):  # The second backup has the clients that the first one lacks.
+        assert "extend" not in run_command(single_node, "federation", "restore", str(path), "--replace")
+        run_command(single_node, "federation", "resume", name, "--confirm", name)
+        assert admin.get_federation(name).list_shapes() == shapes
+        for client_id, shape_index in shape_indexes.items():
+            if client_id in "xyz":
+                with pytest.raises(ExpiredError, match="version 0"):
+                    clients[client_id].get_model(version=0)
+            else:
+                assert clients[client_id].get_model(version=0).digest == initial_digests[client_id]
+            clients[client_id].get_model()
+            model = clients[client_id].sync(create_parameters(shape_index, 3))
+            check_model(admin, name, client_id, model, shape_index)
+        back_up_federation(admin, name, path := tmp_path / "second-backup")
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_restore_without_the_federation_names_the_lost_extensions(create_federation, tmp_path, has_archive):
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        federation = create_federation(cluster, create_parameters(0), encoding="int8", **EQUAL_WEIGHTS)
+        admin, name, path = cluster.admin, federation.name, tmp_path / "backup"
+        client = federation.create_client()
+        back_up_federation(admin, name, path)
+        for shape_index in (1, 2):
+            admin.extend_federation(name, create_parameters(shape_index))
+        client.sync(create_parameters(2, 1))
+        admin.delete_federation(name, confirm=name)
+        assert "lacks 2 extensions" in run_command(cluster, "federation", "restore", str(path))
+        for shape_index in (1, 2):
+            admin.extend_federation(name, create_parameters(shape_index))
+        arguments = "resume", name, "--confirm", name, "--undelete", "--trust-credentials"
+        assert "extension" not in run_command(cluster, "federation", *arguments)
+        check_model(admin, name, "a", client.sync(create_parameters(2, 2)), 2)
