@@ -26,6 +26,12 @@ The price is that the admin token can no longer read a stale model without a quo
 | An age | No bound on the size |
 | **24 MiB, taken from the largest group** | Chosen. A group is the changes or the downloads of one token name, so `audit model` cannot displace the same token's erasures |
 
+Groups by name alone failed in review: the owner of one federation can create any number of names, each with a small group, and so reduced every other group to that size.
+In the test, 1,000 names displaced the entries of the admin token and of another federation. The largest federation is now chosen first, and then its largest group.
+
+Shared entries had two faults. A repetition needed no commit, so the admin token read stale models for a minute without a quorum. And a success after a failed equal request changed the outcome only
+with the next flush, so after a kill the log showed `not_found` for a complete download. Both now need a new entry.
+
 A token can still displace its own entries. Any bounded log allows that or blocks all work, so each node also writes its entries to its own log.
 Refusals have their own 1 MiB, and a key that a stranger cannot vary: 200 requests with different tokens, paths and headers made one entry.
 

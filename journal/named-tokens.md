@@ -44,6 +44,16 @@ only in that archive. So without one, a start from copies ends every token. Afte
 
 One case remains: disks from before the cluster's first federation, started while the archive is unreachable. That start does not wait, and the first check follows when the archive returns.
 
+## Revocations that missed their token
+
+A review found three, each with a test in `tests/access/test_tokens.py`.
+
+| Case | Fix |
+|---|---|
+| The sender chooses the hash, and a revocation names its first 16 digits. An owner could register a token with the id of an earlier one, and no revocation reached it | A creation with a known id is a conflict |
+| `token revoke NAME` chose the cluster's token, even an ended one, and reported success while a federation's token of that name was valid | It exits with an error that names the federation. Choosing the valid one would let a repeated command revoke a second token |
+| A token was refused only while an unrelated federation had its federation's name. After that one's deletion it was valid again, and read its audit entries | The deletion revokes it. Entries and the list of tokens are filtered by `origin_id` |
+
 ## Without a quorum
 
 A read barrier for each request is exact, and costs one round trip. But the dashboard and the status matter most in an outage. So a viewer's routes use the lease of the

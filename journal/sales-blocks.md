@@ -81,3 +81,6 @@ The last file has the shape of `21,,Closed`, so only the word can separate them.
 ## What no rule here sees
 
 A partly repeated day without a header, a title or three receipts; a title of only a plain number; `Totals` between a file's only two days; a few unmarked sales of a known day below a skipped section; and a dated title in the product column of a file that leaves units empty.
+
+A second reader checked each against its twin: a second till, a page number, a footer, a further void, and a product that never sold. `UNSEEN_BOUNDARIES` in `tests/forecast/test_blocks.py` has them.
+The last was no true twin for a word such as `Voids`, which a sheet with a column per date already asked about. Rows now get the same question (21 for 17 before).

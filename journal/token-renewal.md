@@ -41,6 +41,11 @@ With an archive, the replaced tokens should not return at all. But a resumption 
 The credentials file may be read-only or managed by other software, so the tokens are in the state directory. But a client has always survived the loss of that directory, so a copy lies beside the
 credentials file where that is possible. A replaced credentials file is read only between two calls. In the middle of one it would have skipped the check that the new token belongs to the same federation.
 
+## A lost reply before a move
+
+A client that has followed a move returns to the old cluster when the new one refuses its token, in case the location was mistyped. After a lost reply that refusal is normal, and the request
+with all tokens then went to the old cluster. If that was removed, the client alternated between the two for ever. Now only the refusal of all its tokens changes the cluster.
+
 ## Under faults
 
 `python -m faults run --access` kills clients at random lines of the library, with a lifetime of 2 s, while nodes fail. In one run of 14 faults, with skewed clocks and a restart from copies, 445 syncs completed

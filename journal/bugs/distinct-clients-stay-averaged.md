@@ -65,7 +65,8 @@ The steps of a converged model are only the rounding of its residual. A rate fro
   (`test_slow_pair_that_an_earlier_release_has_averaged_separates`). Twelve clients at 0.03 stay at 0.92. They have no first upload, and the cause is probably that their unblended ones still hold the average.
   Since the later rule they are isolated too, after a number of passes that depends on the processor's rounding: about 25 on one. So is their twin of alike clients whose uploads are only noise,
   which is the documented limit that `isolation=0` decides. `test_slow_upgraded_fleet.py` had asserted that the twin is still half pooled after 60 passes, and measured 0.512 on that processor.
-  It now asserts what `fit` controls: it returns the twin's cloud model unchanged.
+  It now asserts what `fit` controls: it returns the twin's cloud model unchanged. A limit of 1 on that ratio could not fail, since even an isolation in the first pass gives 0.75.
+  Eight rates within 0.0001 of 0.03 give 0.44 to 0.53, so the limit is 0.6. After 15 passes, before any of them is isolated, it is 0.05.
 - The other side proved far larger than the cost above. [Its fix](alike-clients-with-little-data-isolated.md) restricts the isolation, and has the later figures.
 
 **Tests.** `tests/attention/test_kinship.py`. The first two open cases are in `tests/known_issues/test_weights.py`.

@@ -164,3 +164,42 @@ async def test_full_log_keeps_the_entries_of_quiet_tokens_and_equals_its_checkpo
     replica.database.close()
     assert quiet_ids <= rows.keys() and {each.revision for each in rows.values()} == {2}
     assert 21_000 < sum(len(each.content) for each in rows.values()) <= 22_000
+
+
+def test_owner_of_one_federation_cannot_displace_other_entries_with_many_token_names(monkeypatch):
+    monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
+    log, scopes = audit_log.AuditLog(), ["/admin", "other/alice"] * 15
+    scopes += [f"tenant/token-{index}" for index in range(1000)]
+    for entry_id, scope in enumerate(scopes):
+        entry = AuditEntry(
+            entry_id=entry_id, time_s=0.0, kind="change", actor="x", address="", node_index=0, operation="x"
+        )
+        log.add_entry(entry, 0, scope)
+    assert log.rows.keys() >= {*range(30), len(scopes) - 1}
+    assert 19_000 < sum(len(each.content) for each in log.rows.values()) <= 20_000
+
+
+def test_download_after_a_failed_equal_request_has_its_own_entry():
+    """An entry that they shared would still have the error if the node failed before its next flush."""
+    with LocalCluster(1) as cluster:
+        client, _ = clusters.create_federation(cluster)
+        for _ in range(2):
+            assert clusters.send_admin_request(cluster, "GET", "/clients/a/uploads/2").status == 404
+        assert [each.outcome for each in read_entries(cluster, operation="get_upload")][-1] == "not_found"
+        clusters.sync_client(client, 2)
+        assert clusters.send_admin_request(cluster, "GET", "/clients/a/uploads/2").status == 200
+        clusters.kill_nodes(cluster)
+        clusters.start_nodes(cluster)
+        first, *_, last = read_entries(cluster, operation="get_upload")
+        assert first.outcome == "not_found" and last.outcome in ("ok", "unknown")
+
+
+def test_repeated_download_is_refused_without_a_quorum():
+    with LocalCluster(3) as cluster:
+        clusters.create_federation(cluster)
+        path = "/clients/a/model?min_version=0"
+        assert clusters.send_admin_request(cluster, "GET", path).status == 200
+        for index in (1, 2):
+            cluster.kill_node(index)
+        wait_until(lambda: RawClient(cluster).send("GET", "/servingz").status == 503, "node 0 has no quorum")
+        assert clusters.send_admin_request(cluster, "GET", path).status == 503

@@ -1,8 +1,10 @@
 """A client replaces its own token, and no kill, lost reply, absence or restore locks it out."""
 
+import asyncio
 import json
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -268,6 +270,65 @@ def test_continuous_backup_and_a_move_keep_the_renewed_token(tmp_path):
         transfer.move_federation(restored.admin, destination.admin, "chain", destination.endpoints, None)
         store.sync()
         assert destination.admin.find_client("chain", "store").token_hash == token_hash
+
+
+def test_lost_reply_before_a_move_whose_source_is_removed_locks_no_client_out(tmp_path):
+    def read_status():
+        client = Client.from_credentials(store.path, store.state_directory, timeout_s=3)
+        with client, suppress(UnavailableError):
+            return client.get_status()
+
+    with LocalCluster(1) as destination:
+        with LocalCluster(1) as source:
+            store = Store(source, tmp_path, "chain")
+            store.renew_token()
+            tokens = replace(store.load_tokens(), pending=generate_renewed_token(int(1000 * time.time())))
+            TokenFile(store.state_directory, store.credentials.token, store.path).save_tokens(tokens)
+            assert store.send(tokens.current, "PUT", "/token", {"token": tokens.pending}).status == 204
+            transfer.move_federation(source.admin, destination.admin, "chain", destination.endpoints, None)
+            destination.kill_node(0)
+            endpoints_path = store.state_directory / "endpoints.json"
+            wait_until(
+                lambda: (
+                    not read_status()
+                    and endpoints_path.exists()
+                    and destination.endpoints[0] in endpoints_path.read_text()
+                ),
+                "the client has learned the destination",
+            )
+        destination.start_node(0)
+        wait_until(read_status, "the destination accepts the client", timeout_s=60)
+
+
+def test_lifetime_that_is_removed_during_a_renewal_fails_no_upload(cluster, tmp_path, monkeypatch):
+    store, send = Store(cluster, tmp_path, lifetime_s=None), Transport.send
+    store.sync()
+
+    async def remove_lifetime(self, request, parse, **options):
+        if (request.method, request.path[-6:]) == ("PUT", "/token"):
+            await asyncio.to_thread(change_lifetime, None)
+        return await send(self, request, parse, **options)
+
+    def change_lifetime(lifetime_s):
+        body = json.dumps({"token_lifetime_s": lifetime_s}).encode()
+        admin = RawClient(cluster, cluster.admin_token)
+        assert admin.send("PATCH", f"/v1/federations/{store.federation}/settings", body).status == 200
+
+    with store.open_client() as client:
+        client.get_model()
+        change_lifetime(1)
+        wait_until(lambda: store.send(store.credentials.token).status == 401, "the token has expired")
+        monkeypatch.setattr(Transport, "send", remove_lifetime)
+        assert client.sync(create_parameters(2, size=4)).version == 2
+
+
+def test_repeated_enrollment_does_not_advise_rotating_a_client_that_has_renewed(cluster, tmp_path):
+    store = Store(cluster, tmp_path)
+    store.renew_token()
+    output = run_command(
+        cluster, "client", "enroll", store.federation, "store", "--output-directory", tmp_path
+    )
+    assert "Already enrolled" in output and "rotate" not in output
 
 
 def test_renewals_add_few_records_to_the_archive_and_never_outrank_a_later_revocation():

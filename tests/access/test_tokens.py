@@ -11,6 +11,7 @@ from fedkin.client.admin import AdminClient
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT
 from fedkin.protocol.names import hash_token
+from fedkin.protocol.tokens import TOKEN_ID_LENGTH
 from fedkin.testing import LocalCluster
 from tests.archive import clusters
 from tests.http.raw_client import RawClient, create_parameters
@@ -197,3 +198,50 @@ def test_start_from_copies_without_an_archive_invalidates_every_named_token(tmp_
         ):
             viewer.list_federations()
         assert [each.state for each in cluster.admin.list_tokens()] == ["unconfirmed"]
+
+
+def test_token_id_of_an_earlier_token_is_refused():
+    """A revocation names the token_id, so it would select the earlier token and leave the later one valid."""
+    with LocalCluster(1) as cluster:
+        raw_admin, token_hash = RawClient(cluster, cluster.admin_token), hash_token("fkt1_later")
+
+        def create_token(name, token_hash):
+            body = {"name": name, "role": "owner", "token_hash": token_hash}
+            return raw_admin.send("POST", "/v1/tokens", json.dumps(body).encode())
+
+        assert create_token("earlier", token_hash[:TOKEN_ID_LENGTH].ljust(64, "0")).status == 200
+        cluster.admin.revoke_token("earlier")
+        create_token("later", token_hash).assert_error(409, "conflict", "token_id")
+        assert get_status(cluster, "fkt1_later") == 401
+
+
+def test_revocation_by_name_does_not_report_success_for_an_ended_token_beside_a_valid_one():
+    with LocalCluster(1) as cluster:
+        admin = cluster.admin
+        cluster.create_federation("chain", create_parameters(size=4))
+        admin.create_token("lab", "viewer")
+        token, _ = admin.create_token("lab", "owner", federation="chain")
+        admin.revoke_token("lab")
+        with pytest.raises(ConflictError, match="'chain'"):
+            admin.revoke_token("lab")
+        assert get_status(cluster, token) == 200
+        admin.revoke_token("lab", federation="chain")
+        assert get_status(cluster, token) == 401
+        admin.revoke_token("lab")
+
+
+def test_two_federations_of_one_name_share_no_token_and_no_audit_entry(tmp_path):
+    with LocalCluster(1) as cluster, LocalCluster(1) as other_cluster:
+        for each in (cluster, other_cluster):
+            clusters.create_federation(each)
+        earlier_token, _ = cluster.admin.create_token("earlier-tenant", "owner", federation="chain")
+        cluster.admin.enroll_clients("chain", ["earlier-store"])
+        transfer.back_up_federation(other_cluster.admin, "chain", tmp_path / "backup")
+        cluster.admin.delete_federation("chain", confirm="chain")
+        transfer.restore_federation(cluster.admin, tmp_path / "backup")
+        later = RawClient(cluster, cluster.admin.create_token("later-tenant", "owner", federation="chain")[0])
+        for path in ("/v1/audit-log", "/v1/tokens"):
+            body = later.send("GET", path).body
+            assert b"later-tenant" in body and b"earlier-" not in body, path
+        cluster.admin.delete_federation("chain", confirm="chain")
+        assert get_status(cluster, earlier_token, path="/v1/audit-log") == 401

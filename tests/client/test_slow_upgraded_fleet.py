@@ -36,4 +36,6 @@ def test_slow_fleet_that_an_earlier_release_has_averaged_separates_with_fit(is_d
     else:
         # The server cannot tell the twins apart, so it isolates both in the end. `fit` adds no noise to that.
         np.testing.assert_array_equal(parameters, cloud_models[-1])
-        assert np.square(parameters).mean() < np.square(optima).mean()
+        # Rounding moves the ratio from 0.44 to 0.53. An isolation in the first pass would give 0.75.
+        assert np.square(parameters).mean() < 0.6 * np.square(optima).mean()
+        assert np.square(cloud_models[14]).mean() < 0.05 * np.square(optima).mean()

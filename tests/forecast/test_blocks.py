@@ -33,6 +33,7 @@ TWINS = {
     "stock": (f"{SALES}|Stock on hand|{HEADER}|20,A,140", "", 15, 155),
     "title among products": (f"{SALES}|,Store: South,|18,A,30|19,A,30", "", 15, 75),
     "dated title": (f"{SALES}|20,Stock,|20,A,140", "", 15, 155),
+    "dated title beside empty units": (f"{SALES}|19,B,|20,B,2|20,Voids,|20,C,4", "", 17, 21),
     "numbered title": (f"{SALES}|2. Voids,,4|19,A,4", "", 15, 19),
     "title with a date": (f"{SALES}|Varasto 2024-03-19,,4|19,A,4", "", 15, 19),
     "column per date": ("SKU,2024-03-18,2024-03-19|A,1,2|B,3,4|Varasto|A,1,1", "", 10, 12),
@@ -56,6 +57,24 @@ TWINS = {
 def test_answers_give_the_total_of_each_twin(write_export, name):
     text, options, *expected_totals = TWINS[name]
     assert len({find_answers(write_export(text), total, options) for total in expected_totals}) == 2
+
+
+# The text, the options, and its total. Each name is the usual file that has these rows and needs that total.
+UNSEEN_BOUNDARIES = {
+    "second till": (f"{SALES}|20,A,5|21,A,4", "", 24),
+    "item scanned twice": (f"{RECEIPTS}|1,2024-03-18,A,5|2,2024-03-19,A,5", "", 20),
+    "page number": (f"{SALES}|2|18,B,30|19,B,30", "", 75),
+    "footer between two days": (f"{HEADER}|18,A,5|18,B,5|Totals|19,A,5|19,B,5", "", 20),
+    "second void of a day": (f"{SALES}|Voids|{HEADER}|19,A,1|20,B,2", SKIP_VOIDS, 15),
+    "product that never sold": (f"{SALES}|19,B,|20,B,2|20,Varasto,|20,C,140", "", 157),
+}
+
+
+@pytest.mark.parametrize("name", UNSEEN_BOUNDARIES)
+def test_boundary_that_looks_like_a_usual_file_gets_no_question(write_export, name):
+    """docs/sales-files.md lists them as limits."""
+    text, options, expected_total = UNSEEN_BOUNDARIES[name]
+    assert read_total(write_export(text), options) == expected_total
 
 
 @pytest.mark.parametrize(

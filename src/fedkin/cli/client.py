@@ -110,13 +110,14 @@ def enroll_clients(
     click.echo(f"Enrolled {describe_client_ids(report.enrolled)}; credentials are in {output_directory}")
     skipped_ids = {
         "Already enrolled": report.unchanged,
+        "Already enrolled, with a token that was renewed or replaced since the file here": report.renewed,
         "Already enrolled, with no valid file here ('fedkin client rotate' issues one)": report.without_file,
         "Left revoked ('fedkin client rotate' readmits a client)": report.revoked,
     }
     for text, ids in skipped_ids.items():
         if ids:
             click.echo(f"{text}: {describe_client_ids(ids)}")
-    earlier_ids = [*report.unchanged, *report.without_file]
+    earlier_ids = [*report.unchanged, *report.renewed, *report.without_file]
     if partition is not None and earlier_ids:
         other_ids = {each.client_id for each in admin.list_clients(federation) if each.partition != partition}
         if moved_ids := [each for each in earlier_ids if each in other_ids]:

@@ -1,6 +1,7 @@
 """The audit log in the replicated state. See journal/audit-log.md."""
 
 import heapq
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
@@ -26,22 +27,26 @@ class AuditRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class _Group(msgspec.Struct):
+    federation: str | None
+    """None for the refusals."""
     entry_ids: list[int] = []
     """A heap."""
     size_bytes: int = 0
 
 
 class AuditLog:
-    """When it is full, the group with the most bytes loses its oldest entry.
+    """When it is full, the largest group of the largest federation loses its oldest entry.
 
-    A group is the changes or the downloads of one token name in one federation, or of one in the whole
-    cluster. So no token can displace the entries of one that has fewer.
+    A group is the changes or the downloads of one token name, and the cluster's tokens count as one
+    federation. So no token can displace the entries of one that has fewer, and no owner of a federation
+    can displace those of a smaller federation by creating many names.
     """
 
     def __init__(self, rows: Iterable[AuditRow] = ()) -> None:
         self.rows: dict[int, AuditRow] = {}
         self._groups: dict[tuple[str, str], _Group] = {}
-        self._size_bytes = 0
+        self._federation_bytes = Counter[str]()
+        """Of the groups by the federation of their tokens, without the refusals."""
         for row in rows:
             self._store_row(row)
 
@@ -49,7 +54,10 @@ class AuditLog:
         return isinstance(other, AuditLog) and self.rows == other.rows
 
     def add_entry(self, entry: AuditEntry, revision: int, scope: str) -> list[int]:
-        """Add or update `entry`, and return the ids of the changed and the removed rows."""
+        """Add or update `entry`, and return the ids of the changed and the removed rows.
+
+        `scope` is the token's federation, which is empty for the cluster, `/`, and the token's name.
+        """
         group = _REFUSAL_GROUP if entry.kind == "refusal" else (entry.kind, scope)
         previous = self.rows.get(entry.entry_id)
         if previous and (previous.revision >= revision or previous.group != group):
@@ -58,31 +66,52 @@ class AuditLog:
         changed_ids = [entry.entry_id]
         while self._get_refusal_bytes() > MAX_REFUSAL_BYTES:
             changed_ids.append(self._remove_oldest(_REFUSAL_GROUP))
-        while self._size_bytes - self._get_refusal_bytes() > MAX_LOG_BYTES:
-            sizes = ((each.size_bytes, key) for key, each in self._groups.items() if key != _REFUSAL_GROUP)
-            changed_ids.append(self._remove_oldest(max(sizes)[1]))
-        return changed_ids
+        return changed_ids + self._remove_excess()
 
     def list_rows(self, after_id: int, limit: int) -> list[AuditRow]:
         return [self.rows[each] for each in heapq.nsmallest(limit, filter(after_id.__lt__, self.rows))]
+
+    def _remove_excess(self) -> list[int]:
+        """One large entry can displace hundreds, so each federation's groups are scanned only once."""
+        heaps: dict[str, list[tuple[int, int, tuple[str, str]]]] = {}
+        removed_ids = []
+        while self._federation_bytes.total() > MAX_LOG_BYTES:
+            _, federation = max((size_bytes, name) for name, size_bytes in self._federation_bytes.items())
+            if not (heap := heaps.setdefault(federation, [])):
+                heap += (
+                    (-group.size_bytes, group.entry_ids[0], key)
+                    for key, group in self._groups.items()
+                    if group.federation == federation
+                )
+                heapq.heapify(heap)
+            *_, key = heapq.heappop(heap)
+            removed_ids.append(self._remove_oldest(key))
+            if group := self._groups.get(key):
+                heapq.heappush(heap, (-group.size_bytes, group.entry_ids[0], key))
+        return removed_ids
+
+    def _add_bytes(self, group: _Group, size_bytes: int) -> None:
+        group.size_bytes += size_bytes
+        if group.federation is not None:
+            self._federation_bytes[group.federation] += size_bytes
+            if not self._federation_bytes[group.federation]:
+                del self._federation_bytes[group.federation]
 
     def _get_refusal_bytes(self) -> int:
         return group.size_bytes if (group := self._groups.get(_REFUSAL_GROUP)) else 0
 
     def _store_row(self, row: AuditRow) -> None:
-        group, previous = self._groups.setdefault(row.group, _Group()), self.rows.get(row.entry_id)
+        federation = None if row.group == _REFUSAL_GROUP else row.group[1].rpartition("/")[0]
+        group, previous = self._groups.setdefault(row.group, _Group(federation)), self.rows.get(row.entry_id)
         if not previous:
             heapq.heappush(group.entry_ids, row.entry_id)
-        added_bytes = len(row.content) - (len(previous.content) if previous else 0)
-        group.size_bytes += added_bytes
-        self._size_bytes += added_bytes
+        self._add_bytes(group, len(row.content) - (len(previous.content) if previous else 0))
         self.rows[row.entry_id] = row
 
     def _remove_oldest(self, key: tuple[str, str]) -> int:
         group = self._groups[key]
         row = self.rows.pop(heapq.heappop(group.entry_ids))
-        group.size_bytes -= len(row.content)
-        self._size_bytes -= len(row.content)
+        self._add_bytes(group, -len(row.content))
         if not group.entry_ids:
             del self._groups[key]
         return row.entry_id

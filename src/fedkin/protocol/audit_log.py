@@ -29,6 +29,8 @@ class AuditEntry(Struct, frozen=True, kw_only=True, gc=False):
     operation: str
     """The route's `operationId`."""
     federation: str | None = None
+    origin_id: str = ""
+    """Distinguishes `federation` from an unrelated one of the same name. Empty if it did not exist."""
     client_ids: list[str] = []
     details: str = ""
     """The request's other parameters and its JSON body, without token hashes."""

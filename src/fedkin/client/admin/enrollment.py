@@ -27,6 +27,8 @@ class EnrollmentReport:
 
     enrolled: list[str] = field(default_factory=list)
     unchanged: list[str] = field(default_factory=list)
+    renewed: list[str] = field(default_factory=list)
+    """Their files have another token than the federation, in which clients renew their tokens."""
     without_file: list[str] = field(default_factory=list)
     """Enrolled earlier. The output directory holds no file for them, or one with a replaced token."""
     revoked: list[str] = field(default_factory=list)
@@ -48,7 +50,7 @@ def enroll_into_directory(
     if admin.get_phase(federation).phase == "suspended":  # Its `resume` will add the missing clients.
         missing = admin.find_missing_changes(federation)
         token_hashes |= {**dict.fromkeys(missing.revoked_ids), **missing.token_hashes}
-    report = EnrollmentReport()
+    report, has_lifetime = EnrollmentReport(), admin.get_federation(federation).settings.token_lifetime_s
     unregistered: list[Credentials] = []
     unsaved: list[Credentials] = []
     for client_id in client_ids:
@@ -68,6 +70,8 @@ def enroll_into_directory(
             report.revoked.append(client_id)
         elif saved and hash_token(saved.token) == token_hashes[client_id]:
             report.unchanged.append(client_id)
+        elif saved and has_lifetime:
+            report.renewed.append(client_id)
         else:
             report.without_file.append(client_id)
     _save_in_bulk(unsaved, output_directory)

@@ -50,16 +50,23 @@ class TokenApi(AdminApi):
             raise NotFoundError(f"no token is named {name!r}")
         if len(tokens) > 1 and None not in tokens:
             raise ConflictError(f"{len(tokens)} federations have a token named {name!r}: name the federation")
-        token_id = (tokens.get(None) or tokens.popitem()[1]).token_id
+        token = tokens.pop(None, None) or tokens.popitem()[1]
         try:
-            self._revoke_until_complete(name, token_id)
+            self._revoke_until_complete(name, token.token_id)
         except AuthenticationError as error:
-            if hash_token(self._token)[:TOKEN_ID_LENGTH] != token_id:
+            if hash_token(self._token)[:TOKEN_ID_LENGTH] != token.token_id:
                 raise
             raise ChangePendingError(
                 f"token {name!r} has revoked itself, and cannot wait until that is complete: repeat the "
                 "revocation with another token"
             ) from error
+        ended_states = ("revoked", "expired")
+        others = [key for key, each in tokens.items() if each.state not in ended_states]
+        if others and token.state in ended_states:
+            raise ConflictError(
+                f"the cluster's token {name!r} was already {token.state}, but federation {others[0]!r} has "
+                "one of that name: name the federation to revoke it"
+            )
 
     def iterate_audit_log(self, *, start_time_s: float = 0.0) -> Iterator[AuditEntry]:
         """Yield the entries from the Unix time `start_time_s` on, oldest first."""

@@ -115,7 +115,7 @@ class FollowingTransport(Transport):
                 await asyncio.sleep(redirect_count * _REDIRECT_BACKOFF_S)
                 continue
             except FedkinError as error:
-                if isinstance(error, TokenExpiredError):
+                if self._can_recover_token(request, error):
                     raise
                 is_unserved = isinstance(error, AuthenticationError) or (
                     error.is_retryable and not isinstance(error, ModelPendingError)
@@ -155,6 +155,10 @@ class FollowingTransport(Transport):
         """Learn every node from now on. A restored federation can be in a larger cluster."""
         if self._learned.node_count != MAX_NODE_COUNT:
             await self._use_endpoints(replace(self._learned, node_count=MAX_NODE_COUNT))
+
+    def _can_recover_token(self, request: Request, error: FedkinError) -> bool:
+        """Whether the same cluster may accept another token, so that `error` says nothing about the move."""
+        return isinstance(error, TokenExpiredError)
 
     async def _follow_move(self, location: Location) -> None:
         endpoints = location.endpoints

@@ -21,6 +21,7 @@ from fedkin.client.sync.token_file import TokenFile, Tokens
 from fedkin.protocol.errors import (
     AuthenticationError,
     ConfigurationError,
+    ConflictError,
     FedkinError,
     InvalidRequestError,
     OutcomeUnknownError,
@@ -105,6 +106,12 @@ class RenewingTransport(FollowingTransport):
                 _logger.warning("cannot renew the token now: %s", str(error) or "no response in time")
         return result
 
+    def _can_recover_token(self, request: Request, error: FedkinError) -> bool:
+        has_untried_tokens = isinstance(error, AuthenticationError) and not request.token
+        return super()._can_recover_token(request, error) or (
+            has_untried_tokens and bool(self._file.load_tokens().list_tokens())
+        )
+
     def _open_token_file(self) -> None:
         self._file = TokenFile(self._state_directory, self._credentials.token, self._credentials_path)
         self._token = self._file.load_tokens().current or self._credentials.token
@@ -138,6 +145,8 @@ class RenewingTransport(FollowingTransport):
         request = Request("PUT", path, body, "application/json", token=f"{self._token} {pending}")
         try:
             await super().send(request, lambda response: None, timeout_s=timeout_s)
+        except ConflictError:  # `token_lifetime_s` was removed meanwhile, so the valid token stays so.
+            return tokens
         except InvalidRequestError:  # Its time is from a clock that was ahead.
             await self._save_tokens(replace(tokens, pending=None).add_previous(pending))
             raise

@@ -99,6 +99,8 @@ def find_sale_rows(rows: pl.DataFrame) -> pl.Series:
         # A file that leaves the units of its products empty may also list products that never sold.
         if not (is_known & is_empty).any():
             return is_sale & has_value
+        unsold = list_distinct(rows["product"].filter(is_empty & ~is_known))
+        return is_sale & ~match_values(rows["product"], list(filter(may_name_other_rows, unsold)))
     return is_sale
 
 

@@ -12,6 +12,7 @@ from fedkin.ledger.records import (
     SettingsRecord,
 )
 from fedkin.ledger.rules import chains, imports, lifecycle
+from fedkin.ledger.rules.tokens import revoke_foreign_tokens
 from fedkin.ledger.rules.validation import check_definition
 from fedkin.ledger.state import (
     Federation,
@@ -151,6 +152,7 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     chains.end_chain(state, federation, "suspended" if record.creation_attempt_id else "deleted")
     state.remove_federation(federation)
     cluster = state.cluster
+    revoke_foreign_tokens(cluster, federation)
     if location := federation.lifecycle.suspended_location:
         cluster.locations[record.federation] = location
     progress = federation.lifecycle.imported

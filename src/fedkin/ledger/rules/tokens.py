@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import TokenCheckRecord, TokenRecord, TokenRevocationRecord
 from fedkin.ledger.rules.validation import check_counters
-from fedkin.ledger.state import ClusterState
+from fedkin.ledger.state import ClusterState, Federation
 from fedkin.ledger.tokens import Token
 
 MAX_TOKEN_COUNT = 4096
@@ -16,7 +16,7 @@ def apply_creation(cluster: ClusterState, record: TokenRecord) -> Verdict:
     """A token that has ended stays until a limit is reached, so a late copy of `record` cannot revive it."""
     token, tokens = record.token, cluster.tokens
     check_counters(created_at_ms=token.created_at_ms, expires_at_ms=token.expires_at_ms or 0)
-    if token.token_hash in tokens:
+    if any(each.token_id == token.token_id for each in tokens.values()):
         return Verdict.DUPLICATE
     siblings = [each for each in tokens.values() if each.federation == token.federation]
     if any(each.name == token.name and not each.has_ended(token.created_at_ms) for each in siblings):
@@ -41,6 +41,13 @@ def apply_revocation(cluster: ClusterState, record: TokenRevocationRecord) -> Ve
         return Verdict.DUPLICATE
     cluster.tokens[token.token_hash] = replace(token, is_revoked=True, archive_id="")
     return Verdict.APPLIED
+
+
+def revoke_foreign_tokens(cluster: ClusterState, federation: Federation) -> None:
+    """Call it when `federation` is deleted. Until then it excludes the tokens of its name's other origins."""
+    for token in list(cluster.tokens.values()):
+        if token.federation == federation.name and token.origin_id != federation.lifecycle.origin_id:
+            apply_revocation(cluster, TokenRevocationRecord(token.token_hash))
 
 
 def apply_check(cluster: ClusterState, record: TokenCheckRecord) -> Verdict:

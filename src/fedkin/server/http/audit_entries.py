@@ -61,6 +61,7 @@ def describe_request(
         if token.token_id == fields["token_id"] and principal.can_see(token.federation):
             fields |= {"name": token.name, "federation": token.federation}
     federation = principal.federation or fields.get("federation")
+    target = state.federations.get(federation) if isinstance(federation, str) else None
     details = {name: value for name, value in fields.items() if name not in _OMITTED_FIELDS}
     return msgspec.structs.replace(
         entry,
@@ -68,6 +69,7 @@ def describe_request(
         token_id=principal.token_id or None,
         forwarded_for=request.headers.get("x-forwarded-for", "")[-2 * _MAX_NAME_LENGTH :] or None,
         federation=federation[: _MAX_NAME_LENGTH + 1] if isinstance(federation, str) else None,
+        origin_id=target.lifecycle.origin_id if target else principal.origin_id,
         client_ids=[each[: _MAX_NAME_LENGTH + 1] for each in client_ids[: MAX_CREDENTIAL_COUNT + 1]],
         details=msgspec.json.encode(details).decode()[:_MAX_DETAILS_LENGTH] if details else "",
     )

@@ -106,7 +106,13 @@ class Guard:
             token = context.state.cluster.tokens.get(hash_token(request.token))
         entry = create_entry(request, "refusal", operation if token else "any", context.config.node_index)
         if token:
-            entry = replace(entry, actor=token.name, token_id=token.token_id, federation=token.federation)
+            entry = replace(
+                entry,
+                actor=token.name,
+                token_id=token.token_id,
+                federation=token.federation,
+                origin_id=token.origin_id,
+            )
         self.audit_writer.count_refusal(replace(entry, outcome=error.code))
 
 

@@ -12,7 +12,7 @@ import structlog
 from msgspec.structs import replace
 
 from fedkin.ledger.records import AuditRecord
-from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, AuditEntry, AuditPage
+from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, UNKNOWN_OUTCOME, AuditEntry, AuditPage
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import NodeContext
@@ -59,13 +59,15 @@ class AuditWriter:
     ) -> OpenEntry:
         """Return once the ledger has an entry for the request, which may take effect only then.
 
-        Requests with the same `key` share one entry for `REPETITION_WINDOW_S`. Raises `UnavailableError`.
+        Requests with the same `key` share one entry for `REPETITION_WINDOW_S`, unless it records an error,
+        which would hide a later success if this node failed. Raises `UnavailableError`.
         """
-        if opened := self._find_repeatable(key):
-            self.update_entry(opened, request_count=opened.entry.request_count + 1)
-            return opened
         if not self._context.is_start_waiting:
             self._context.check_serving()
+        opened = self._find_repeatable(key) if self._context.peers.local_status.has_quorum else None
+        if opened and opened.entry.outcome in ("ok", UNKNOWN_OUTCOME):
+            self.update_entry(opened, request_count=opened.entry.request_count + 1)
+            return opened
         opened = self._open_entry(
             entry, f"{principal.federation or ''}/{principal.name}", REPETITION_WINDOW_S
         )
@@ -113,7 +115,8 @@ class AuditWriter:
             if index == PAGE_SIZE or size_bytes > _MAX_PAGE_BYTES:
                 return AuditPage(entries, rows[index - 1].entry_id)
             size_bytes += len(row.content)
-            if principal.can_see((entry := row.decode_entry()).federation):
+            entry = row.decode_entry()
+            if principal.can_see_origin(entry.federation, entry.origin_id):
                 entries.append(entry)
         return AuditPage(entries, None)
 

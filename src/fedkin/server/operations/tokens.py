@@ -49,7 +49,10 @@ class TokenService:
                 f"a federation has at most {MAX_FEDERATION_TOKEN_COUNT} tokens, and a cluster "
                 f"{MAX_TOKEN_COUNT}: revoke one"
             )
-        if not (stored := self._context.state.cluster.tokens.get(token.token_hash)):
+        stored = self._context.state.cluster.tokens.get(token.token_hash)
+        if not stored and outcome.verdict is Verdict.DUPLICATE:
+            raise ConflictError(f"another token has the token_id {token.token_id!r}: generate another token")
+        if not stored:
             raise ConflictError(f"a token named {token.name!r} exists: revoke it, or choose another name")
         is_same = (stored.name, stored.role, stored.federation) == (token.name, token.role, token.federation)
         if stored.is_revoked or not is_same:
@@ -82,9 +85,8 @@ class TokenService:
 
     async def _read_tokens(self, principal: Principal) -> list[Token]:
         await self._admin.wait_until_current()
-        return [
-            each for each in self._context.state.cluster.tokens.values() if principal.can_see(each.federation)
-        ]
+        tokens = self._context.state.cluster.tokens.values()
+        return [each for each in tokens if principal.can_see_origin(each.federation, each.origin_id)]
 
     def _describe_token(self, token: Token) -> TokenInfo:
         return TokenInfo(

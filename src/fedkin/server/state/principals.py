@@ -21,6 +21,8 @@ class Principal:
     """None if the role applies to the whole cluster."""
     token_id: str = ""
     """Empty for the admin token."""
+    origin_id: str = ""
+    """Of `federation`."""
 
     def has_role(self, role: Role) -> bool:
         return ROLES.index(self.role) >= ROLES.index(role)
@@ -28,6 +30,10 @@ class Principal:
     def can_see(self, federation: str | None) -> bool:
         """None stands for the cluster."""
         return self.federation in (None, federation)
+
+    def can_see_origin(self, federation: str | None, origin_id: str) -> bool:
+        """As `can_see`, for records that outlast a federation whose name an unrelated one can reuse."""
+        return not self.federation or (self.federation == federation and origin_id in ("", self.origin_id))
 
 
 ADMINISTRATOR = Principal(ADMIN_TOKEN_NAME, "owner")
@@ -70,7 +76,7 @@ def _find_principal(context: NodeContext, secret: str) -> Principal:
         raise AuthenticationError("token is not a named token of this cluster")
     token_state = get_token_state(state, token)
     if token_state == "valid":
-        return Principal(token.name, token.role, token.federation, token.token_id)
+        return Principal(token.name, token.role, token.federation, token.token_id, token.origin_id)
     if token_state != "unconfirmed":
         raise AuthenticationError(f"token {token.name!r} is {token_state}")
     if state.cluster.archive.unchecked_start or (token.archive_id and has_archive(context.config, state)):
