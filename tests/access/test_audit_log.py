@@ -170,12 +170,12 @@ def test_owner_of_one_federation_cannot_displace_other_entries_with_many_token_n
     monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
     log, scopes = audit_log.AuditLog(), ["/admin", "other/alice"] * 15
     scopes += [f"tenant/token-{index}" for index in range(1000)]
-    for entry_id, scope in enumerate(scopes):
+    for entry_id, scope in enumerate(scopes, 1000):  # These ids have one size.
         entry = AuditEntry(
             entry_id=entry_id, time_s=0.0, kind="change", actor="x", address="", node_index=0, operation="x"
         )
         log.add_entry(entry, 0, scope)
-    assert log.rows.keys() >= {*range(30), len(scopes) - 1}
+    assert log.rows.keys() >= {*range(1000, 1030), entry_id}
     assert 19_000 < sum(len(each.content) for each in log.rows.values()) <= 20_000
 
 

@@ -80,7 +80,8 @@ class Guard:
             entry = describe_request(entry, request, principal, json_body, context.state)
             is_bulk = kind == "download" or route.request_type == MSGPACK_TYPE
             key = principal, entry.address, entry.forwarded_for, request.path, request.query_string
-            opened = await self.audit_writer.record_request(entry, principal, key if is_bulk else None)
+            is_shared = is_bulk and self._node.is_serving  # A shared entry needs no commit.
+            opened = await self.audit_writer.record_request(entry, principal, key if is_shared else None)
 
         if route.request_type is None:
             await record_request(b"")

@@ -64,8 +64,7 @@ class AuditWriter:
         """
         if not self._context.is_start_waiting:
             self._context.check_serving()
-        opened = self._find_repeatable(key) if self._context.peers.local_status.has_quorum else None
-        if opened and opened.entry.outcome in ("ok", UNKNOWN_OUTCOME):
+        if (opened := self._find_repeatable(key)) and opened.entry.outcome in ("ok", UNKNOWN_OUTCOME):
             self.update_entry(opened, request_count=opened.entry.request_count + 1)
             return opened
         opened = self._open_entry(
