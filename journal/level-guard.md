@@ -83,6 +83,7 @@ A wrong guess cost most of the time. I blamed each variant for failing the pooli
 Over six chains that share is 67 to 87% without any change (mean 76%), and 70 to 86% with it (76%). The tested chain gave 76% on one processor and 67% on another, from the same source.
 Release 0.4.0 has 74 to 86%, of a smaller mature share (44 to 66%, now 60 to 82%). The test now applies the same 70% to the mean of six chains.
 Its error limit was 0.8 for a chain that measures 0.77 to 0.79, and is 0.82 for a mean of 0.79 to 0.80.
+A second reader measured the six: 70 to 86%, and errors of 0.73 to 0.83. A mean alone would pass with one chain at chance, so each chain also needs 60% and 0.88.
 
 ## Design
 

@@ -280,8 +280,8 @@ def test_new_stores_learn_from_mature_stores_of_their_type():
     """A processor's rounding moves one chain's type share by 0.05, so six are averaged. Chance is 0.43."""
     mature_shares, type_shares, error_ratios = np.array(list(map(measure_new_stores, range(6)))).T
     assert mature_shares.min() > 0.4
-    assert type_shares.mean() > 0.7
-    assert error_ratios.mean() < 0.82
+    assert type_shares.mean() > 0.7 and type_shares.min() > 0.6
+    assert error_ratios.mean() < 0.82 and error_ratios.max() < 0.88
 
 
 def test_new_stores_learn_from_mature_stores_in_a_0_2_0_federation():
