@@ -59,8 +59,15 @@ class LogCluster(LocalCluster):
         return [entry for _, entry in self.send_request(index, f"/entries?after_position={after_position}")]
 
     def get_incarnation(self, index: int) -> int:
-        self.wait_until_ready([index])
-        return self.send_request(index, "/readyz")
+        def read_incarnation() -> int | None:
+            """A ready node's next read can meet an election."""
+            self.wait_until_ready([index])
+            try:
+                return self.send_request(index, "/readyz")
+            except LogUnavailableError:
+                return None
+
+        return wait_until(read_incarnation, f"node {index} returns its incarnation")
 
     def call_etcd(self, index: int, method: str, **fields):
         async def call_member():
