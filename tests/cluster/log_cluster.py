@@ -20,6 +20,13 @@ from fedkin.testing.node_process import wait_until
 _ERROR_TYPES = {error.__name__: error for error in (LogTimeoutError, LogTrimmedError, LogUnavailableError)}
 
 
+def are_all_threads_stopped(pid: int | None) -> bool:
+    paths = Path(f"/proc/{pid}/task").glob("*/stat")
+    with contextlib.suppress(OSError):
+        return all(path.read_text().rpartition(") ")[2][0] in "TtZ" for path in paths)
+    return False
+
+
 class LogCluster(LocalCluster):
     def __init__(self, node_count: int = 3, **options) -> None:
         node_command = [sys.executable, str(Path(__file__).with_name("log_node.py"))]
@@ -30,6 +37,12 @@ class LogCluster(LocalCluster):
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         )
+
+    def pause_node(self, index: int) -> None:
+        """Other threads of etcd keep committing until the thread that got the signal is scheduled."""
+        etcd_pid = self.get_etcd_pid(index)
+        super().pause_node(index)
+        wait_until(lambda: are_all_threads_stopped(etcd_pid), f"the etcd of node {index} is stopped")
 
     def send_request(self, index: int, path: str, body: bytes | None = None):
         try:
