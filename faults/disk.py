@@ -47,6 +47,12 @@ class LoopDisk:
         finally:
             os.close(descriptor)
 
+    def replace_image(self) -> None:
+        """Copy the unmounted image. A new mount namespace of another program may keep the old one mounted."""
+        copy_path = self._image_path.with_suffix(".copy")
+        run_command("cp", "--sparse=always", self._image_path, copy_path)
+        copy_path.replace(self._image_path)
+
     def freeze(self) -> None:
         """Block every write until `unfreeze`."""
         run_command("fsfreeze", "--freeze", self.directory)

@@ -42,6 +42,7 @@ def test_power_loss_after_a_start_from_unsynced_copies_loses_no_upload(tmp_path,
             disk.cut_power()
             cluster.kill_node(index)
             disk.unmount()
+            disk.replace_image()
             disk.mount()
         for index in indexes:
             cluster.start_node(index, wait=False)

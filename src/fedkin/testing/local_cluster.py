@@ -116,7 +116,7 @@ class LocalCluster(LocalNodes):
         )
 
     def pause_node(self, index: int) -> None:
-        self._get_process(index).send_signal(signal.SIGSTOP)
+        self._get_process(index).pause()
 
     def resume_node(self, index: int) -> None:
         self._get_process(index).send_signal(signal.SIGCONT)

@@ -82,6 +82,13 @@ class NodeProcess:
         if self.return_code is None:
             os.killpg(self.pid, signal_number)
 
+    def pause(self) -> None:
+        """Return once all processes have stopped. Until a main thread is scheduled, the other threads run."""
+        self.send_signal(signal.SIGSTOP)
+        if self.return_code is None:
+            processes = [psutil.Process(self.pid), *self._get_children()]
+            wait_until(lambda: not any(map(_is_schedulable, processes)), "the node's processes stop")
+
     def request_stop(self) -> None:
         """Send SIGTERM to the node alone, which stops etcd after handing over its leadership."""
         self.send_signal(signal.SIGCONT)
@@ -104,6 +111,13 @@ class NodeProcess:
             if self.return_code is None:
                 return psutil.Process(self.pid).children(recursive=True)
         return []
+
+
+def _is_schedulable(process: psutil.Process) -> bool:
+    try:
+        return process.status() in (psutil.STATUS_RUNNING, psutil.STATUS_SLEEPING)
+    except psutil.NoSuchProcess:
+        return False
 
 
 def _is_running(process: psutil.Process, name_prefix: str = "") -> bool:
