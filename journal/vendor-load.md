@@ -29,3 +29,8 @@ No link, disk or core count was the limit: a node used 1.5 to 2 cores. Its event
 
 Even at 1,000 syncs/s the GIL was held 58% of the time. Of that, the history's maintenance took 12% and checkpoints 7%, on all nodes in the same second. Preparing a round of 21 uploads took 50 to 75 ms.
 Local runs had hidden all this, since their cores ran out first.
+
+## Second question
+
+The feedback was cut in five places: late blends no longer multiply, a late peer gets more time, a healthy holder is asked again before stand-ins, history and checkpoints hold the GIL less, and stand-ins decode in bulk.
+Local runs never produced the collapse, so they cannot show its end. Does the same cluster now keep its throughput under overload, at which rate does it meet the p99, and does a lost slice drain?
