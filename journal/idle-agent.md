@@ -10,6 +10,7 @@ files, ask for the client's status, and end before the sales are parsed or JAX i
 The inputs are the bytes of the sales, the catalog and the credentials, all options, the release, the business day, and the business day of the export.
 The exact time of the export is left out, so a till that writes the same file every 15 minutes does not keep the agent busy.
 Only a cycle that synced counts, and a changed or missing output, another version or a refused token makes the next cycle a full one.
+Another version also restarts the count. At first it did not, so a store that had discarded its models in a rollback trained once, and was idle again.
 
 ## Cost
 

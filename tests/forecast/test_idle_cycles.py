@@ -58,9 +58,22 @@ def test_changed_sales_options_outputs_versions_or_tokens_end_the_idle_cycles(se
     assert "synced to version 4" in store.run_command(*options)
     store.federation.create_client(state_name="other").sync(store.federation.get_upload(1))
     assert "synced to version 6" in store.run_command(*options)
-    assert "synced to version 7" in store.run_command(*options)  # The regular refresh.
     store.federation.cluster.admin.revoke_client(store.federation.name, "a")
     assert "not synced" in store.run_command(*options, exit_code=1)
+
+
+def test_model_of_a_rollback_settles_before_the_next_idle_cycle(settled_store, monkeypatch):
+    store, admin = settled_store, settled_store.federation.cluster.admin
+    monkeypatch.setattr(idle_cycles, "SETTLING_CYCLE_COUNT", 2)
+    monkeypatch.setattr(idle_cycles, "REFRESH_INTERVAL_CYCLE_COUNT", 8)
+    assert "synced to version 2" in store.run_command()
+    assert "kept forecast.csv" in store.run_command()
+    name = store.federation.name
+    admin.rollback_federation(
+        name, to_round=admin.get_lineage(name, "a", 1).lineage[0].round_id, confirm=name
+    )
+    for expected in ("synced to version 4", "synced to version 5", "kept forecast.csv"):
+        assert expected in store.run_command()
 
 
 def test_input_digest_follows_the_day_of_the_export_and_never_drains_a_pipe(tmp_path):

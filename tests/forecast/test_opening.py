@@ -43,6 +43,8 @@ def test_stated_volume_is_divided_by_the_levels_weekdays_and_promotions_of_the_s
     assert set(order["first_date"]) == {opening_date} and set(order["state"]) == {"new"}
     assert order["mean_units"].sum() == pytest.approx(7 * 600, rel=1e-3)
     assert (order["units_95"] > 1.5 * order["mean_units"]).all() and not order["check"].any()
+    # At real stores, a fifth of the products exceed their forecast by a factor of 1.6 to 1.9.
+    assert (order["units_80"] > 1.55 * order["mean_units"]).all()
     means = dict(order.select(pl.col("product").str.strip_prefix("'"), "mean_units").iter_rows())
     expected = np.linspace(5, 40, len(PRODUCTS))
     np.testing.assert_allclose(

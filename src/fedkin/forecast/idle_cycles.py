@@ -67,8 +67,10 @@ class CycleCounter:
         return status.version == record.version and self._save_record(record)
 
     def record_sync(self, version: int) -> None:
+        """After a version that the agent did not request, such as a rollback's, the model settles again."""
         record, output_digest = self._record, _hash_files(self._output_paths)
-        self._save_record(_CycleRecord(record.input_digest, output_digest, record.unchanged_count, version))
+        unchanged_count = record.unchanged_count if version == record.version + 1 else 0
+        self._save_record(_CycleRecord(record.input_digest, output_digest, unchanged_count, version))
 
     def count_remaining_idle_cycles(self) -> int:
         return count_idle_cycles(self._record.unchanged_count)

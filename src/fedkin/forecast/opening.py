@@ -25,8 +25,10 @@ from fedkin.protocol.schema import Parameters
 STATED_DAY_COUNT = 7
 """The stated volume is the mean of the first open days."""
 _REFERENCE_UNITS = 10.0
-# Of a product's log level around its forecast: with a level from other stores, and at least without one.
-_SHARED_LEVEL_DEVIATION, _UNKNOWN_LEVEL_DEVIATION = 0.6, 1.0
+# Of a product's log level: one store's around the chain's, and at least that among products without a level.
+_STORE_DEVIATION, _UNKNOWN_LEVEL_DEVIATION = 0.5, 1.0
+_ESTIMATE_DEVIATION = 0.5
+"""Of a shared log level around the chain's. It often comes from one store, and does not move the median."""
 
 
 def is_before_opening(sales: SalesTable, plan: OrderPlan) -> bool:
@@ -69,16 +71,15 @@ class OpeningData(LocalData):
     def _forecast_order(
         self, parameters: Parameters, probabilities: Sequence[float], shares: Floats
     ) -> tuple[LeadTimeDemand, pl.Series]:
-        """No past error is known, so demand is log-normal, with the variances of a level and a count."""
+        """No past error is known. Demand is log-normal, with the variances of level, estimate and count."""
         units, has_level = self._forecast_opening(parameters)
         means = (units[: len(shares)] * shares).sum(axis=0)
         levels = units.mean(axis=0)[has_level]
         spread = max(_UNKNOWN_LEVEL_DEVIATION, float(np.log(levels).std()) if len(levels) else 0)
-        variances = np.log(
-            np.exp(np.where(has_level, _SHARED_LEVEL_DEVIATION, spread) ** 2) + 1 / means.clip(1)
-        )
+        variances = np.log(np.exp(np.where(has_level, _STORE_DEVIATION, spread) ** 2) + 1 / means.clip(1))
         errors = np.array([NormalDist().inv_cdf(each) for each in probabilities])[:, None]
-        quantiles = means * np.exp(errors * np.sqrt(variances) - variances / 2)
+        deviations = np.sqrt(variances + has_level * _ESTIMATE_DEVIATION**2)
+        quantiles = means * np.exp(errors * deviations - variances / 2)
         return LeadTimeDemand(means, quantiles), pl.Series(~has_level)
 
     def _forecast_opening(self, parameters: Parameters) -> tuple[Floats, NDArray[np.bool_]]:
