@@ -81,5 +81,7 @@ which enrolls later clients again, gave their version 0 the shape of that moment
 - **A blend request names the shape.** Inferring it from the size was wrong: two shapes can have slices of equal size, and a holder that had not applied the extension would blend the wrong tensors.
 - **A node passes a read barrier before it calls an upload invalid or too large.** It may have missed the extension, and a client does not repeat a 4xx. Without a quorum the answer is 503.
 - **The sketch of a later shape adds the new part's projection** to that of the earlier part. An unchanged new part adds zero, so distances between shapes keep their meaning and the neighbors stay.
+- **The outlier check covers the first shape that has running statistics.** When it covered only the federation's first shape, one client of 8 with a variance of 1e8 in an added layer raised
+  its neighbors' from 2 to 1.1e7. A profile's 128 levels have no room for the layers of a further shape.
 - **A client identifies a shape by its digest,** since an index can mean another shape after a restore.
 - **An extension raises the settings' generation,** which is the precondition that makes a repeat harmless.

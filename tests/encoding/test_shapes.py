@@ -80,12 +80,17 @@ def test_sketch_and_traits_of_an_upload_equal_those_of_its_conversion(encoding, 
     generator = np.random.default_rng(seed)
     shapes = create_shapes(encoding, initial := draw_initial_parameters(generator))
     sketchers = [create_sketcher(shapes, index) for index in range(3)]
+    has_statistics = [len(each.get("bn.running_var", ())) > 0 for each in initial]
     for source in range(2):
         payload = shapes.get_schema(source).encode(draw_upload(generator, initial[source]), "a", 1)
         converted = shapes.convert_payload(payload, source, 2)
         expected = sketchers[source].validate_and_sketch(payload)
         np.testing.assert_allclose(sketchers[2].validate_and_sketch(converted), expected, atol=1e-4)
-        assert sketchers[2].measure_traits([converted]) == sketchers[source].measure_traits([payload])
+        traits = sketchers[2].measure_traits([converted])
+        if not has_statistics[source]:
+            assert traits["levels"].any() == has_statistics[2]
+            traits["levels"], traits["levels_per_layer"] = 0, 0
+        assert traits == sketchers[source].measure_traits([payload])
 
 
 @pytest.mark.parametrize("encoding", ["float32", "int8"])

@@ -181,6 +181,25 @@ def test_row_that_exceeds_a_batch_is_blended_one_batch_at_a_time(cluster, create
     assert audit_model(cluster.admin, federation.name, "c").problems == []
 
 
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+def test_outlier_in_added_running_statistics_is_no_neighbor_of_their_shape(
+    cluster, create_federation, encoding
+):
+    federation = create_federation(cluster, create_parameters(0), encoding=encoding, **EQUAL_WEIGHTS)
+    extend(federation, 2)
+
+    def sync_client(client_id, shape_index, variance=2):
+        parameters = create_parameters(shape_index, len(client_id))
+        parameters.get("bn.running_var", np.zeros(1))[:] = variance
+        return {entry.client_id for entry in federation.create_client(client_id).sync(parameters).lineage}
+
+    sync_client("earlier", 0)
+    sync_client("healthy-1", 2)
+    sync_client("broken", 2, 1e8)
+    assert sync_client("later", 2) == {"later", "earlier", "healthy-1"}
+    assert sync_client("earlier", 0) == {"later", "earlier", "healthy-1", "broken"}
+
+
 def test_rollback_and_a_first_model_cross_shapes(cluster, federation):
     admin, name = cluster.admin, federation.name
     old, upgraded = map(federation.create_client, "ab")

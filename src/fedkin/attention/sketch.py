@@ -4,7 +4,7 @@ A model with at most `SKETCH_SIZE` parameters is represented exactly. projection
 """
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
 import blake3
@@ -23,7 +23,7 @@ from fedkin.attention.projection import (
     Projection,
     compute_sketches,
 )
-from fedkin.attention.traits import Traits, create_trait_layout, measure_traits
+from fedkin.attention.traits import DeclaredShape, Traits, create_trait_layout, measure_traits
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.protocol.errors import InvalidUploadError
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, VALUES_PER_BLOCK, Int8Schema
@@ -61,9 +61,11 @@ class Sketcher:
         theirs, so the sketch of an earlier upload is also that of its conversion to `schema`.
         """
         self.schema = schema
-        shapes = [*earlier_shapes, (schema.declared, initial_payload)]
-        statistics = [find_unlisted_statistics(*shape, statistic_patterns) for shape in shapes]
-        sections = _list_sections([declared for declared, _ in shapes], statistics)
+        shapes = [
+            DeclaredShape(*shape, find_unlisted_statistics(*shape, statistic_patterns))
+            for shape in [*earlier_shapes, (schema.declared, initial_payload)]
+        ]
+        sections = _list_sections(shapes)
         pieces = [piece for section in sections for piece in section]
         ranges, (signs, rotations) = _list_float_ranges(schema.declared, pieces), _draw_map(sections)
         # The kernel also reads signs and rotations for the floats that it only validates.
@@ -78,7 +80,7 @@ class Sketcher:
         )
         self._initial_data = view_bytes(initial_payload)
         self._initial_address = _get_address(self._initial_data, schema.declared)
-        self._trait_layout = create_trait_layout(schema, *shapes[0], statistics[0])
+        self._trait_layout = create_trait_layout(schema, shapes)
         if isinstance(schema, Int8Schema):
             self._projection = self._projection._replace(
                 ranges=_list_float_ranges(schema, pieces),
@@ -143,16 +145,15 @@ def _get_address(payload: Bytes, schema: Schema) -> int:
     return payload.ctypes.data
 
 
-def _list_sections(shapes: Sequence[Schema], statistics: Sequence[Container[str]]) -> list[list[_Piece]]:
+def _list_sections(shapes: Sequence[DeclaredShape]) -> list[list[_Piece]]:
     """Return for each declared schema the floats that the previous one lacks."""
     sections, counts = [], dict[str, int]()
-    for declared, statistic_names in zip(shapes, statistics, strict=True):
-        trained, section = set(declared.list_trained_tensors()), []
-        for tensor in declared.tensors:
+    for shape in shapes:
+        compared, section = set(shape.list_compared_tensors()), []
+        for tensor in shape.schema.tensors:
             start, stop = counts.get(tensor.name, 0), math.prod(tensor.shape)
             if tensor.dtype in FLOAT_DTYPES and start < stop:
-                is_compared = tensor in trained and tensor.name not in statistic_names
-                section.append(_Piece(tensor.name, tensor.dtype, start, stop, is_compared))
+                section.append(_Piece(tensor.name, tensor.dtype, start, stop, tensor in compared))
                 counts[tensor.name] = stop
         sections.append(section)
     return sections

@@ -12,7 +12,7 @@ from fedkin.attention.kernels import Float32Array, Float64Array, compile_short_k
 from fedkin.attention.projection import FLOAT_FORMATS, load_float, subtract_initial
 from fedkin.compiled.vectors import load_scalar
 from fedkin.protocol.int8 import BLOCK_BYTES, BLOCK_HEADER_BYTES, EXPONENT_BIAS, VALUES_PER_BLOCK, Int8Schema
-from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Parameters, Schema
+from fedkin.protocol.schema import DTYPES, FLOAT_DTYPES, Buffer, Schema, TensorSpec
 from fedkin.protocol.statistics import Statistic
 
 LEVEL_COUNT = 128
@@ -66,15 +66,29 @@ class TraitLayout(NamedTuple):
     levels_per_layer: int
 
 
-def create_trait_layout(
-    schema: Schema, first: Schema, initial_payload: Buffer, unlisted: Mapping[str, Statistic]
-) -> TraitLayout:
-    """Traits cover the federation's `first` declared shape, so they are comparable across all shapes.
+class DeclaredShape(NamedTuple):
+    schema: Schema
+    initial_payload: Buffer
+    unlisted: Mapping[str, Statistic]
+    """The running statistics among its trained tensors."""
 
-    `initial_payload` is that shape's, and `unlisted` are the running statistics among its trained tensors.
+    def list_compared_tensors(self) -> list[TensorSpec]:
+        return [tensor for tensor in self.schema.list_trained_tensors() if tensor.name not in self.unlisted]
+
+    def list_statistic_tensors(self) -> list[TensorSpec]:
+        """Return the float tensors that are blended but not sketched."""
+        compared = set(self.list_compared_tensors())
+        floats = (each for each in self.schema.tensors if each.dtype in FLOAT_DTYPES and each.size_bytes)
+        return [tensor for tensor in floats if tensor not in compared]
+
+
+def create_trait_layout(schema: Schema, shapes: Sequence[DeclaredShape]) -> TraitLayout:
+    """`shapes` ends with that of `schema`. Traits are comparable across all of a federation's shapes.
+
+    So they cover the first shape, and their levels the first one that has running statistics.
     """
-    tensors = [tensor for tensor in first.list_trained_tensors() if tensor.name not in unlisted]
-    initial, locations = first.unpack(initial_payload), _locate_floats(schema)
+    first, tensors = shapes[0], shapes[0].list_compared_tensors()
+    initial, locations = first.schema.unpack(first.initial_payload), _locate_floats(schema)
     segments, initial_values = [], []
     for tensor in tensors:
         values = initial[tensor.name].reshape(-1)
@@ -88,8 +102,8 @@ def create_trait_layout(
         np.array(segments, SEGMENT_DTYPE),
         np.concatenate(initial_values),
         sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
-        bool(unlisted),
-        *_list_statistics(schema, first, initial, {tensor.name for tensor in tensors}, unlisted),
+        bool(first.unlisted),
+        *_list_statistics(schema, next((each for each in shapes if each.list_statistic_tensors()), first)),
     )
 
 
@@ -106,26 +120,20 @@ def _locate_floats(schema: Schema) -> dict[str, tuple[int, int]]:
     return locations
 
 
-def _list_statistics(
-    schema: Schema,
-    first: Schema,
-    initial: Parameters,
-    compared_names: set[str],
-    unlisted: Mapping[str, Statistic],
-) -> tuple[NDArray[np.void], Float64Array, int]:
-    """Return the last fields of `TraitLayout`, for the float tensors that are blended but not sketched."""
+def _list_statistics(schema: Schema, shape: DeclaredShape) -> tuple[NDArray[np.void], Float64Array, int]:
+    """Return the last fields of `TraitLayout`, for the statistics of `shape` in a payload of `schema`."""
     layers: dict[str, int] = {}
     rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
-    for tensor in first.tensors:
-        if tensor.dtype in FLOAT_DTYPES and tensor.size_bytes and tensor.name not in compared_names:
-            kind = _STATISTIC_KIND.search(tensor.name)
-            listed = Statistic(_STATISTIC_KIND.sub("", tensor.name), bool(kind and kind[1] != "mean"))
-            layer_name, is_variance = unlisted.get(tensor.name, listed)
-            layer = layers.setdefault(layer_name, len(layers)) % LEVEL_COUNT
-            count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
-            rows.append((*locations[tensor.name], count, layer, is_variance, start))
-            initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
-            start += count
+    initial = shape.schema.unpack(shape.initial_payload)
+    for tensor in shape.list_statistic_tensors():
+        kind = _STATISTIC_KIND.search(tensor.name)
+        listed = Statistic(_STATISTIC_KIND.sub("", tensor.name), bool(kind and kind[1] != "mean"))
+        layer_name, is_variance = shape.unlisted.get(tensor.name, listed)
+        layer = layers.setdefault(layer_name, len(layers)) % LEVEL_COUNT
+        count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
+        rows.append((*locations[tensor.name], count, layer, is_variance, start))
+        initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
+        start += count
     levels_per_layer = max(1, LEVEL_COUNT // len(layers)) if layers else 0
     return np.array(rows, STATISTIC_DTYPE), np.concatenate(initial_values), levels_per_layer
 
