@@ -19,11 +19,11 @@ _PATH_PATTERN = re.compile(
     r"(?:/uploads/(?P<sequence>\d+)|/models/(?P<version>\d+)/lineage|"
     r"(?P<model>/model)|(?P<initial>/initial-model)|(?P<shapes>/shapes))?"
 )
-_FORWARDED_HEADERS = ("fedkin-digest", "fedkin-min-version", "fedkin-base-version", "if-none-match")
+_FORWARDED_HEADERS = ("fedkin-digest", "fedkin-min-version", "if-none-match")
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
     | {"accept", "fedkin-digest", "fedkin-min-version", "if-none-match", "prefer"}
-    | {"fedkin-base", "fedkin-base-version", "range", "shape"}
+    | {"fedkin-base", "range", "shape"}
 )
 
 

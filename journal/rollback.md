@@ -49,11 +49,13 @@ An unexpected exception in the driver is logged and retried. It would otherwise 
 ## Refusing replaced training
 
 An upload states its base version, and the kernel compares it with one column. A lagging coordinator therefore cannot apply it, and neither can a delayed attempt.
-The version floor could not serve: a status request raises it without a model. The base is that of the `Client` object, so a second process that
+The version floor alone could not serve: a status request raises it without a model. The base is that of the `Client` object, so a second process that
 only predicts from the same state directory does not vouch for the trainer's parameters.
 
-Sending the header only once a client knows of a rollback would have kept the requests unchanged. It fails when the response to the first read is lost.
-The new header made the fault checker report a violation of promise 8 until it was listed beside `Fedkin-Min-Version`.
+At first every upload had the header `Fedkin-Base-Version`, and the fault checks' lists of permitted headers were widened for it. Sending it only after a known rollback
+is unsafe by itself: a read whose response is lost, or one from another state directory, ends the refusal of uploads without it. The review found that the floor closes that gap.
+A rollback that a client has not seen is above its floor, provided that the status, which raises the floor, also names the last rollback. So every upload has
+`Fedkin-Min-Version`, as most had in 0.4.0, and the server takes the base to be at most that. A client that was never rolled back sends no new header, and the lists are narrow again.
 
 A client that states no base (0.4.0, curl) could be accepted always, which undoes the rollback silently, or refused always. Instead its first read after the rollback is
 committed, and ends the refusal. A client of 0.4.0 was run once against it: two refusals, a read, a sync. The agent of 0.4.0 never reads again, so it stays refused until it is upgraded.
@@ -106,6 +108,21 @@ The window of members is scanned one client at a time, which probably explains t
 
 A partition is archived with the credential, but has its own time, and changes no credential generation. With one generation for both, an upload in progress would have
 failed as if its token had been rotated.
+
+## Found by the review
+
+| Bug | Cause | Fix |
+|---|---|---|
+| After a move or restore, a rollback to a point whose lineage had expired reset the client to the initial parameters, and called that exact | "No lineage has expired" was read from `history_horizon`, which starts at 0 in the new cluster | In an imported federation a missing lineage counts as expired |
+| An unreadable input kept a rollback pending forever | No end was defined | See below |
+| `fit(parameters=...)` uploaded replaced training after another process of the directory had read the new model | It took the directory's base version, not the object's | `Client.base_version` serves `sync`, `fit` and JAX |
+| `TorchAdapter(keep_module=True)` uploaded a replaced checkpoint at its second start | The first start's read counted as proof that the checkpoint was newer | It loads the rollback's model until the next upload. That can discard one interval of good training |
+| An erasure's version was "expired" after a rollback to it | `base_version` holds only the last initial version | `erasure_base_version` counts too |
+| An export during a rollback said that the federation "was replaced" | An earlier condition hid the right error | It is removed |
+
+Three ends for an unreadable input were weighed. A cancellation leaves half a fleet rolled back. Committing the exact lineage without reading it gives the client a model that it
+cannot read, and gives others a neighbor that stalls their syncs. So after 10 minutes of failed reads with a quorum, the input counts as lost, which no tolerated failure causes.
+The version is marked as inexact. A repetition used to answer "already rolled back", and now copies again if that adds an input.
 
 ## Faults
 

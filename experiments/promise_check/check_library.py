@@ -18,7 +18,6 @@ HEADER_VALUES = {
     "expect": "100-continue",
     "fedkin-digest": "[0-9a-f]{64}",
     "fedkin-min-version": r"\d+",
-    "fedkin-base-version": r"\d+",
     "if-none-match": r'W/"\d+-[0-9a-f]{64}"',
     "prefer": "(failover|redirect|, )+",
 }

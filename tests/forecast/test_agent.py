@@ -156,8 +156,8 @@ def test_agent_sends_only_tensors_and_protocol_fields(store):
             headers = {line.decode().removesuffix("\r\n") for line in iter(stream.readline, b"\r\n")}
             headers -= {"Prefer: failover", "Prefer: failover, redirect"}
             if match := re.fullmatch(rf"PUT {path}/uploads/(\d)\?return=model HTTP/1.1\r\n", request_line):
-                base_header = f"Fedkin-Base-Version: {int(match[1]) - 1}"
-                assert headers - {"Expect: 100-continue"} == {*upload_headers, base_header}
+                floor_header = f"Fedkin-Min-Version: {int(match[1]) - 1}"
+                assert headers - {"Expect: 100-continue"} == {*upload_headers, floor_header}
                 expected_body = (
                     schema.header + schema.pack(store.federation.get_upload(int(match[1]))).tobytes()
                 )

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedkin import AsyncClient
+from fedkin import AsyncClient, Client, ModelReplacedError
 
 ROW_COUNT = 8
 
@@ -59,7 +59,7 @@ def create_module(torch):
     return module
 
 
-@pytest.mark.parametrize("step", ["sync", "fit", "restart", "restart_with_keep_module"])
+@pytest.mark.parametrize("step", ["sync", "fit", "restart", "restart_with_keep_module", "second_restart"])
 def test_torch_adapter(cluster, name, step):
     torch = pytest.importorskip("torch")
     from fedkin.client.pytorch import TorchAdapter, export_parameters
@@ -91,6 +91,8 @@ def test_torch_adapter(cluster, name, step):
             checkpoint, module = module.state_dict(), create_module(torch)
             module.load_state_dict(checkpoint)
             client = cluster.create_client(name, "store")
+            if step == "second_restart":  # The first one has ended before it saved a checkpoint.
+                TorchAdapter(client, create_module(torch), keep_module=True)
             adapter = TorchAdapter(client, module, keep_module=None if step == "restart" else True)
         assert module.weight[0, 0] == 1
         train(module)
@@ -121,4 +123,22 @@ def test_jax_adapter(cluster, name, step):
         adapter.sync(train(tree))
     else:
         adapter.fit(train, lambda tree, row_indexes: tree["w"].sum(), ROW_COUNT, parameters=tree)
+    assert get_latest_value(cluster, name, "w") == 2
+
+
+def test_fit_discards_its_start_although_another_process_has_read_the_model(cluster, name):
+    client = create_client(cluster, name, {"w": np.zeros(4, "float32")})
+    client.sync({"w": np.ones(4, "float32")})
+    roll_back = prepare_rollback(cluster, name)
+    model = client.sync({"w": np.full(4, 100, "float32")})
+    roll_back()
+    with Client(client.credentials, client.directory.path) as predictor:
+        predictor.get_model()
+    with pytest.raises(ModelReplacedError):
+        client.sync(model.parameters)
+
+    def train(parameters, row_indexes):
+        return {"w": parameters["w"] + 1}
+
+    client.fit(train, lambda parameters, row_indexes: 0.0, ROW_COUNT, parameters=model.parameters)
     assert get_latest_value(cluster, name, "w") == 2

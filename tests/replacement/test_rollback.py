@@ -225,3 +225,18 @@ def test_dashboard_marks_the_version(cluster, name):
         None,
         None,
     ]
+
+
+def test_read_with_another_state_directory_does_not_end_the_refusal(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    round_id, client = fleet.run_rounds(1), fleet.clients[0]
+    fleet.run_rounds(1, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    with Client(client.credentials, tmp_path) as predictor:
+        assert predictor.get_model().rollback_version == client.get_status().rollback_version == 3
+
+    with pytest.raises(ModelReplacedError):  # It has not seen the rollback, and states only its floor.
+        client.sync(fleet.train(fleet.models[0]))
+    with Client(client.credentials, client.directory.path) as restarted, pytest.raises(ModelReplacedError):
+        restarted.sync(fleet.train(fleet.models[0]))  # Its status request raises the floor.
+    assert client.get_status().highest_sequence == 2

@@ -74,8 +74,8 @@ def rollback_federation(
     )
     if status.inexact_count:
         click.echo(
-            f"{status.inexact_count:,} models lack inputs that are expired, erased, revoked "
-            "or in another partition"
+            f"{status.inexact_count:,} models lack inputs that are expired, erased, revoked, "
+            "unreadable or in another partition"
         )
 
 

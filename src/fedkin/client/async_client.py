@@ -79,6 +79,11 @@ class AsyncClient:
     ) -> Self:
         return cls(load_credentials(path), state_directory, timeout_s=timeout_s, credentials_path=path)
 
+    @property
+    def base_version(self) -> int | None:
+        """The last version that this object has returned, or else the last one of the state directory."""
+        return self._reader.get_base_version()
+
     async def get_model(self, version: int | None = None) -> Model:
         """Return the current cloud model, after completing an upload whose outcome is unknown.
 
@@ -108,7 +113,7 @@ class AsyncClient:
     ) -> Model:
         """See `Client.fit`. The callbacks are ordinary functions, and run on a worker thread."""
         dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
-        call = FitCall(self.directory, dataset, parameters, local_parameters, key)
+        call = FitCall(self.directory, dataset, parameters, local_parameters, key, self.base_version)
         while not (lock := call.try_lock()):
             await asyncio.sleep(POLL_INTERVAL_S)
         with closing(lock):

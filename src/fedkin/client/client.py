@@ -61,6 +61,11 @@ class Client:
     def credentials(self) -> Credentials:
         return self._client.credentials
 
+    @property
+    def base_version(self) -> int | None:
+        """The last version that this object has returned, or else the last one of the state directory."""
+        return self._client.base_version
+
     def get_model(self, version: int | None = None) -> Model:
         """Return the current cloud model, or a retained `version`. Version 0 holds the initial parameters."""
         return run_blocking(self._client.get_model(version))
@@ -93,7 +98,7 @@ class Client:
         last 64 complete calls neither trains nor uploads.
         """
         dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
-        call = FitCall(self.directory, dataset, parameters, local_parameters, key)
+        call = FitCall(self.directory, dataset, parameters, local_parameters, key, self.base_version)
         with lock_fit_call(call):
             while True:
                 model = self.get_model()

@@ -33,10 +33,10 @@ class FitCall:
         parameters: Mapping[str, ArrayLike] | None,
         local_parameters: Mapping[str, ArrayLike] | None,
         key: UploadKey | None,
-        base_version: int | None = None,
+        base_version: int | None,
     ) -> None:
-        """`base_version` is the version that `parameters` descend from, by default the client's last."""
-        self._base_version = directory.state.base_version if base_version is None else base_version
+        """`base_version` is the version that `parameters` descend from, if it is known."""
+        self._base_version = base_version
         self._path = directory.path / "fit.bin"
         self._directory, self._dataset, self._key_digest = directory, dataset, compute_key_digest(key)
         self._start = convert_to_arrays({} if parameters is None else parameters)

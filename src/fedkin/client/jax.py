@@ -175,7 +175,7 @@ class JaxAdapter(Generic[Tree]):
                     return self._convert_model(call.select_model(model), local_arrays)
 
     def _get_base_version(self) -> int | None:
-        return self.model.version if hasattr(self, "model") else self._client.directory.state.base_version
+        return self.model.version if hasattr(self, "model") else self._client.base_version
 
     def _split_tree(self, tree: Tree) -> tuple[Parameters, Parameters]:
         """Return the arrays to upload, and those to save in the state directory."""

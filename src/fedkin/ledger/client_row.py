@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec.structs import replace
 
 from fedkin.ledger.records import Blend
 from fedkin.ledger.replacement_types import FENCED_VERSION
@@ -119,7 +120,7 @@ class ClientQueries:
         return self.min_base_version == FENCED_VERSION
 
     def is_initial_version(self, version: int) -> bool:
-        return version in (0, self.base_version) or any(
+        return version in (0, self.base_version, self.erasure_base_version) or any(
             each.is_initial and each.version == version for each in self.replacements
         )
 
@@ -150,11 +151,13 @@ class ClientQueries:
         )
 
     def get_status(self) -> ClientStatus:
+        sequence, rollback_version = self.highest_sequence, 0 if self.is_fenced else self.min_base_version
+        status = ClientStatus(self.client_id, sequence, self.version, rollback_version=rollback_version)
         if (mark := self.restore_mark) and mark.next_sequence is None:
-            highest_sequence = max(mark.sequence_floor, self.highest_sequence)
-            return ClientStatus(self.client_id, highest_sequence, self.version, self.highest_sequence)
-        floor = mark.sequence_floor if mark and mark.sequence_floor > self.highest_sequence else 0
-        return ClientStatus(self.client_id, self.highest_sequence, self.version, sequence_floor=floor)
+            highest_sequence = max(mark.sequence_floor, sequence)
+            return replace(status, highest_sequence=highest_sequence, restored_sequence=sequence)
+        floor = mark.sequence_floor if mark and mark.sequence_floor > sequence else 0
+        return replace(status, sequence_floor=floor)
 
     def retire_token(self) -> None:
         if self.token_hash:
@@ -187,7 +190,7 @@ class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     retired_token_prefixes: tuple[str, ...] = ()
     """The beginnings of its last token hashes before the present one."""
     erasure_base_version: int = 0
-    """The `base_version` from before an import raised it for a lost upload, which erases no lineage."""
+    """The `base_version` from before a rollback or a lost upload raised it, which erases no lineage."""
     max_late_sequence: int | None = None
     """Unused."""
     min_base_version: int = 0

@@ -157,6 +157,8 @@ class ClientStatus(Struct, frozen=True, omit_defaults=True):
     sequence_floor: int = 0
     """After that time, and until the client exceeds it, an upper bound of the sequences that the restore has
     lost. An upload may be an old retry, so a client without state continues above this too."""
+    rollback_version: int = 0
+    """The version that the client's last rollback has assigned, or 0."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):

@@ -124,7 +124,7 @@ def _create_message(attempt: Attempt, common_headers: dict[str, str]) -> Message
         headers["Expect"] = "100-continue"
     if request.digest and request.may_be_applied:
         headers["Fedkin-Digest"] = request.digest
-    if request.min_version:
+    if request.min_version is not None:
         headers["Fedkin-Min-Version"] = str(request.min_version)
     if request.base_version is not None:
         headers["Fedkin-Base-Version"] = str(request.base_version)

@@ -75,7 +75,6 @@ class TorchAdapter(Generic[Module]):
         # Before the first request, which upgrades the state's format.
         self._has_old_state = client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
         self._check_load_code(structure, keep_module)
-        base_version = client.directory.state.base_version
         model, saved = client.get_model_and_files(
             lambda model: read_saved_tensors(path, model.get_upload_sequence())
         )
@@ -98,8 +97,7 @@ class TorchAdapter(Generic[Module]):
                 structure.tensors[key].requires_grad
                 for key in structure.find_keys(list(newer_names)).values()
             )
-        # No checkpoint shows whether it is older than a rollback, so only `keep_module` can vouch for it.
-        if model.rollback_version > ((base_version or model.version) if keep_module else 0):
+        if model.rollback_version:  # No checkpoint shows whether it is older than the rollback.
             self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
         values = self._select_local_tensors(structure) | compute_state_digests(
             structure.list_extra_state_layers()

@@ -65,10 +65,10 @@ class ClusterReader:
     def is_reconciled(self) -> bool:
         return self._is_reconciled and self.directory.is_confirmed and bool(self.directory.state.tensors)
 
-    def get_base_version(self) -> int:
+    def get_base_version(self) -> int | None:
         """Return the version that the caller has. Another process of the directory may have a later one."""
         version = self._returned_version
-        return (self.directory.state.base_version or 0) if version is None else version
+        return self.directory.state.base_version if version is None else version
 
     def invalidate_reconciliation(self) -> None:
         self._is_reconciled = False
@@ -89,6 +89,8 @@ class ClusterReader:
             changes["highest_sequence"] = max(status.highest_sequence, status.sequence_floor)
         if state.version is not None and status.version > state.version:
             changes |= {"version": status.version, "version_digest": None}
+        if status.rollback_version > state.rollback_version:
+            changes["rollback_version"] = status.rollback_version
         await self.directory.update(**changes)
         self.directory.confirm()
         self._is_reconciled = True

@@ -47,8 +47,6 @@ class Uploader:
     def __init__(self, reader: ClusterReader, own_rows: OwnRows) -> None:
         self._reader, self._own_rows = reader, own_rows
         self._directory = reader.directory
-        self._is_status_outdated = True
-        """False during a call that has compared the state with the cluster's, which shows a rollback too."""
 
     async def submit_upload(
         self,
@@ -76,8 +74,6 @@ class Uploader:
             if isinstance(error, UploadRefusedError):
                 raise
             raise UploadRefusedError(f"the upload was not sent: {error}") from error
-        finally:
-            self._is_status_outdated = True
 
     async def complete_pending_upload(self) -> None:
         """Retry the upload whose outcome an earlier call or process did not learn. Raises if that fails."""
@@ -114,7 +110,6 @@ class Uploader:
         if schema := directory.load_schema():
             # Parameters that no shape could accept need no cluster to be refused.
             infer_schema(schema.declared, parameters).encode(parameters, "", 0)
-        self._is_status_outdated = reader.is_reconciled
         if not reader.is_reconciled:
             await reader.reconcile_state()
         if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
@@ -140,7 +135,7 @@ class Uploader:
             digest if schema is schema.declared else _compute_parameter_digest(schema, parameters)
         )
         await self._own_rows.stage_upload(parameters, sequence, digest)
-        base_version = reader.get_base_version() if base_version is None else base_version
+        base_version = (reader.get_base_version() or 0) if base_version is None else base_version
         entry = await directory.add_pending_upload(
             payload, digest, parameter_digest, sequence, key_digest, base_version=base_version
         )
@@ -230,13 +225,13 @@ class Uploader:
         path = f"{self._reader.path}/uploads/{entry.sequence}{'?return=model' if returns_model else ''}"
         body = (await self._reader.shapes.load_schema()).header, payload
         request = Request("PUT", path, body, may_be_applied=is_retry, digest=entry.digest, is_resumable=True)
-        request.base_version = entry.base_version
+        request.min_version = self._directory.state.version or 0
+        # A rollback that the client has not seen is above `min_version`, which refuses the upload too.
+        request.base_version = entry.base_version if self._directory.state.rollback_version else None
         request.range_path = f"{self._reader.path}/model" if returns_model else None
         if base := self._reader.base_file.load_base():
             difference = encode_difference(base, *body)
             request.base, request.difference = base, difference if len(difference) < len(payload) else None
-        if self._is_status_outdated:
-            request.min_version = self._directory.state.version
         try:
             return await self._send_request(entry, request, returns_model)
         except (SequenceConflictError, ExpiredError) as error:

@@ -66,7 +66,7 @@ class ClientRoutes:
         conflict if its header `Fedkin-Min-Version` is above the client's version. With `Fedkin-Base`, both
         bodies may be differences from that model. `Upload-Offset` continues an interrupted body.
         `Fedkin-Base-Version` is the version that the parameters were trained from. If a rollback has replaced
-        it, the error is `model_replaced`.
+        it, or without it `Fedkin-Min-Version`, the error is `model_replaced`.
         """
         sequence = request.get_integer("sequence", minimum=1)
         min_version = request.get_integer("fedkin-min-version")
@@ -94,7 +94,8 @@ class ClientRoutes:
             return _add_server_timing(await self._create_model_response(caller, model, base), start_time)
         has_base = "fedkin-base-version" in request.headers
         base_version = request.get_integer("fedkin-base-version", maximum=MAX_COUNTER) if has_base else None
-        caller = await check_base_version(self._node.context, caller, sequence, base_version)
+        floor = min_version if "fedkin-min-version" in request.headers else MAX_COUNTER
+        caller = await check_base_version(self._node.context, caller, sequence, base_version, floor)
         with self._charge_quota(caller, sequence):
             base = await self._load_base(request)
             body = await self._receive_body(request, sequence, base)

@@ -1,6 +1,7 @@
 """Turns a version into another client's or a later one: its remaining inputs, its digest and its profile."""
 
 import asyncio
+import time
 from collections.abc import Mapping, Sequence
 from typing import Literal, NamedTuple
 
@@ -14,14 +15,17 @@ from fedkin.ledger.rules.replacement import is_input_permitted
 from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.completeness import COUNT_MASK
 from fedkin.protocol.concurrency import gather_calls
-from fedkin.protocol.errors import FedkinError
+from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes
-from fedkin.server.holder.reader import UploadReader
+from fedkin.server.holder.reader import UploadLostError, UploadReader
 from fedkin.server.replacement.sources import Source
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.plan import plan_repeat
 
+UNREADABLE_TIMEOUT_S = 600.0
+"""An input whose reads fail this long counts as lost: a pending rollback blocks its clients, expiry and
+backups. With a quorum, that takes failed reads on more than a minority of the nodes."""
 _READ_BYTES = 16 * 2**20
 _CONCURRENT_READ_COUNT = 3
 
@@ -45,6 +49,11 @@ class CopyPlan(NamedTuple):
         if not (upload := self.own_upload):
             return False
         return not (self.is_exact and upload == self.client.upload and self.source.model == self.client.model)
+
+    @property
+    def needs_inputs(self) -> bool:
+        """Whether the copy reads its inputs, for its profile or its digest."""
+        return self.needs_profile or not self.is_exact
 
 
 def plan_copy(
@@ -77,18 +86,28 @@ class ModelCopier:
         self._runtime, self._coordinator = runtime, coordinator
         self._inspected: dict[int, InspectedUpload] = {}
         self._read_errors: dict[int, FedkinError] = {}
+        self._failure_times_s: dict[int, float] = {}
+        """By upload id, the first failure since the last successful read."""
 
     async def inspect_inputs(self, reader: UploadReader, plans: Sequence[CopyPlan]) -> None:
-        """Read what the profiles of `plans` need. An unreadable input fails only the copies that have it."""
-        missing = {each.upload_id: each for plan in plans if plan.needs_profile for each in plan.inputs}
-        uploads = [missing[upload_id] for upload_id in sorted(missing.keys() - self._inspected.keys())]
+        """Read what `plans` need. An unreadable input fails only the copies that have it."""
+        missing = {
+            each.upload_id: each
+            for plan in plans
+            if plan.needs_inputs
+            for each in plan.inputs
+            if each.upload_id not in self._inspected or each.upload_id in self._failure_times_s
+        }
+        uploads = [missing[upload_id] for upload_id in sorted(missing)]
         count, self._read_errors = max(1, _READ_BYTES // self._runtime.schema.size_bytes), {}
 
         async def inspect_group(group: list[Upload]) -> None:
             results = list(zip(group, await reader.read_payloads(group), strict=True))
-            self._read_errors |= {
-                each.upload_id: result for each, result in results if isinstance(result, FedkinError)
-            }
+            for upload, result in results:
+                if isinstance(result, FedkinError):
+                    self._record_failure(upload.upload_id, result)
+                else:
+                    self._failure_times_s.pop(upload.upload_id, None)
             payloads = {upload: result for upload, result in results if not isinstance(result, FedkinError)}
             self._inspected.update(await asyncio.to_thread(self._inspect_payloads, payloads))
 
@@ -100,10 +119,10 @@ class ModelCopier:
         federation, client, source = self._runtime.federation, plan.client, plan.source
         indexes = [federation.clients[upload.client_id].index for upload in plan.inputs]
         own_upload, profile = plan.own_upload, b""
+        for upload in plan.inputs if plan.needs_inputs else ():
+            if error := self._read_errors.get(upload.upload_id):
+                raise error
         if own_upload and plan.needs_profile:
-            for upload in plan.inputs:
-                if error := self._read_errors.get(upload.upload_id):
-                    raise error
             profile = restore_profile(
                 client.profile,
                 [self._inspected[upload.upload_id] for upload in plan.inputs],
@@ -113,9 +132,14 @@ class ModelCopier:
             )
         digest = source.model.blend.digest if source.model else ""
         if plan.inputs and not plan.is_exact:
-            _, digest = await self._coordinator.blend_model(
-                self._runtime, plan_repeat(federation, plan.inputs, plan.weights)
-            )
+            try:
+                _, digest = await self._coordinator.blend_model(
+                    self._runtime, plan_repeat(federation, plan.inputs, plan.weights)
+                )
+            except UnavailableError:  # The next reads show which input has failed.
+                for upload in plan.inputs:
+                    self._failure_times_s.setdefault(upload.upload_id, time.monotonic())
+                raise
         return CopiedModel(
             client.index,
             plan.expected_version,
@@ -129,6 +153,11 @@ class ModelCopier:
             pack_upload(own_upload, federation.federation_id, client.index) if own_upload else b"",
             profile,
         )
+
+    def _record_failure(self, upload_id: int, error: FedkinError) -> None:
+        failed_at = self._failure_times_s.setdefault(upload_id, time.monotonic())
+        is_lost = time.monotonic() > failed_at + UNREADABLE_TIMEOUT_S
+        self._read_errors[upload_id] = UploadLostError([upload_id]) if is_lost else error
 
     def _inspect_payloads(self, payloads: dict[Upload, Bytes]) -> dict[int, InspectedUpload]:
         shapes = self._runtime.shapes

@@ -113,7 +113,13 @@ class RollbackDriver:
                 return await copier.create_copy(plan, "rollback")
             except UploadLostError as error:
                 for upload_id in error.upload_ids:
-                    found.uploads.pop(upload_id, None)
+                    if upload := found.uploads.pop(upload_id, None):
+                        _logger.error(
+                            "rollback_input_omitted",
+                            federation=federation.name,
+                            client_id=upload.client_id,
+                            sequence=upload.sequence,
+                        )
             except UnavailableError as error:
                 causes.add(str(error))
             return None

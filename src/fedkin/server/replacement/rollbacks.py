@@ -20,7 +20,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.replacement import RollbackPlan, RollbackRequest, RollbackStatus, RollbackTarget
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition, check_generation
-from fedkin.server.replacement.copies import plan_copy
+from fedkin.server.replacement.copies import CopyPlan, plan_copy
 from fedkin.server.replacement.sources import Source, find_inputs, find_point, find_sources
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_history_id, get_time_ms
@@ -113,10 +113,11 @@ class RollbackService:
         """The result has only the sources of the clients that get a new version."""
         point = await self._find_point(federation, target)
         found = await load_sources(self._context, federation, point, _select_clients(federation, target))
-        sources = [source for source in found.sources if not _is_current_rollback(source)]
+        all_copies = (plan_copy(federation, source.client, source, found.uploads) for source in found.sources)
         copies = await asyncio.to_thread(
-            list, (plan_copy(federation, source.client, source, found.uploads) for source in sources)
+            list, (copy for copy in all_copies if not _is_current_rollback(copy))
         )
+        sources = [copy.source for copy in copies]
         plan = RollbackPlan(
             point.round_id,
             len(sources),
@@ -171,10 +172,11 @@ def _select_clients(federation: Federation, target: RollbackTarget) -> list[Clie
     return [federation.clients[client_id] for client_id in target.client_ids]
 
 
-def _is_current_rollback(source: Source) -> bool:
-    """Whether the client has neither uploaded nor got another version since a rollback to `source`."""
-    client = source.client
-    return any(
+def _is_current_rollback(copy: CopyPlan) -> bool:
+    """Whether the client is unchanged since a rollback to the same source, which had all inputs of `copy`."""
+    client, source, model = copy.client, copy.source, copy.client.model
+    input_ids = set(model.get_upload_ids() if model else ())
+    return input_ids.issuperset(each.upload_id for each in copy.inputs) and any(
         (last.kind, last.source_version, last.version, last.sequence)
         == ("rollback", source.version, client.version, client.highest_sequence)
         for last in client.replacements[-1:]

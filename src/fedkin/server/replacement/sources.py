@@ -106,8 +106,8 @@ def _find_source(
     if model and (model.version == version or model.blend.digest == next_digest):
         if not _is_later(point, max(model.get_upload_ids()), model.time_ms):
             return Source(client, model.version, model)
-    elif model or not federation.retention.history_horizon:  # No lineage is missing, so it had none.
-        return Source(client, version, None)
+    elif model or not (federation.retention.history_horizon or federation.lifecycle.imported):
+        return Source(client, version, None)  # No lineage is missing, so it had none.
     return Source(client, version, None, is_expired=True)
 
 

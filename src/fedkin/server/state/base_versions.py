@@ -1,6 +1,7 @@
 """Refuses uploads that were trained from a replaced model. The state machine checks the base version again.
 
-A client that states no base version is taken to have the last model that it has read.
+A client that states no base version is taken to have the last model that it has read, but none above the
+version floor that it states.
 """
 
 import time
@@ -26,13 +27,13 @@ _MAX_HOLD_S = 60.0
 
 
 async def check_base_version(
-    context: NodeContext, caller: Caller, sequence: int, stated_version: int | None
+    context: NodeContext, caller: Caller, sequence: int, stated_version: int | None, min_version: int
 ) -> Caller:
     """Return `caller` with the base version for the upload's record. A retry of a saved upload passes."""
     runtime, client = get_client(context, caller)
     if not client.min_base_version and not stated_version:
         return caller
-    if _get_base_version(client, stated_version) < client.min_base_version:
+    if _get_base_version(client, stated_version, min_version) < client.min_base_version:
         started_at = time.monotonic()
         try:  # This node may lack the client's read, or the end of its fence.
             await context.ledger.wait_until_current()
@@ -41,7 +42,7 @@ async def check_base_version(
             raise (OutcomeUnknownError if is_saved else UploadRefusedError)(str(error)) from error
         caller = replace(caller, waited_s=caller.waited_s + time.monotonic() - started_at)
         runtime, client = get_client(context, caller)
-    base_version = _get_base_version(client, stated_version)
+    base_version = _get_base_version(client, stated_version, min_version)
     if not contains_sequence(client.used_sequences, sequence):
         if base_version < client.min_base_version and not client.is_fenced:
             raise ModelReplacedError(
@@ -68,10 +69,10 @@ async def record_model_read(context: NodeContext, caller: Caller, client: Client
         raise UnavailableError(outcome.verdict.value)
 
 
-def _get_base_version(client: Client, stated_version: int | None) -> int:
+def _get_base_version(client: Client, stated_version: int | None, min_version: int) -> int:
     if stated_version is not None:
         return stated_version
-    return 0 if client.has_unread_rollback or client.is_fenced else client.min_base_version
+    return 0 if client.has_unread_rollback or client.is_fenced else min(client.min_base_version, min_version)
 
 
 def _is_held(federation: Federation, client: Client, clock_s: float) -> bool:

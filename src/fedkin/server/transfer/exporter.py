@@ -82,10 +82,7 @@ class Exporter:
         """Models and clients refer to uploads, so a page has them only if it has all remaining uploads."""
         federation = await self._read_federation(name)
         encoded_clients = await _encode_clients(federation, cursor)
-        if (
-            federation is not self._context.state.federations.get(name)
-            or federation.lifecycle.pending_rollback
-        ):
+        if federation is not self._context.state.federations.get(name):
             raise UnavailableError(f"federation {name!r} was replaced while this node read the page")
         replica, cluster = self._context.replica, self._context.state.cluster
         payload_size_bytes = self._context.registry.get_runtime(name).schema.size_bytes

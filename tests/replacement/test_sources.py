@@ -1,0 +1,44 @@
+"""Which version a rollback copies if the history lacks some."""
+
+import pytest
+
+from fedkin import Client, ExpiredError
+from fedkin.testing.node_process import wait_until
+from tests.replacement.fleet import Fleet, list_contents
+from tests.transfer.commands import run_command
+
+
+def test_lineage_that_expired_before_a_restore_is_not_the_initial_model(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(2)
+    cluster.admin.update_settings(name, {"upload_retention_s": 0, "history_retention_s": 0})
+
+    def is_lineage_expired():
+        try:
+            return not cluster.admin.get_lineage(name, "store-0", 3)
+        except ExpiredError:
+            return True
+
+    wait_until(is_lineage_expired, "the lineage expires", 90)
+    cluster.admin.update_settings(name, {"upload_retention_s": 3600, "history_retention_s": 3600})
+    assert cluster.admin.plan_rollback(name, to_round=round_id).expired_ids == ["store-0"]
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace", input_text=f"{name}\n")
+    run_command(cluster, "federation", "resume", name, "--confirm", name)
+
+    with pytest.raises(ExpiredError, match="nothing was changed"):
+        fleet.roll_back(to_round=round_id)
+    assert list_contents(fleet.models) == list_contents(fleet.read_models())
+
+
+def test_version_of_an_erasure_stays_readable_after_a_rollback_to_it(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    fleet.run_rounds(2)
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    round_id = cluster.admin.get_phase(name).round_id
+    fleet.clients = [Client(cluster.admin.rotate_client(name, "store-0"), tmp_path)]
+    (initial,) = fleet.read_models()
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=round_id)
+    assert fleet.clients[0].get_model(version=initial.version).digest == initial.digest

@@ -1,0 +1,83 @@
+"""Rollbacks while the reads of one upload fail."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from fedkin.protocol.transfer import ExportCursor
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient
+from tests.replacement.fleet import Fleet, list_contents, list_input_ids
+from tests.transfer.commands import run_command
+
+NODE_SCRIPT = """
+import pathlib, sys
+from fedkin.cli import main
+from fedkin.protocol.errors import UnavailableError
+from fedkin.server.holder import reader
+from fedkin.server.replacement import copies
+
+marker, verify_payload = pathlib.Path(sys.argv.pop(1)), reader._verify_payload
+copies.UNREADABLE_TIMEOUT_S = float(sys.argv.pop(1))
+reader._verify_payload = lambda upload, payload: (
+    UnavailableError("the read has failed")
+    if upload.client_id == "store-3" and marker.exists()
+    else verify_payload(upload, payload)
+)
+main()
+"""
+
+
+def create_cluster(marker, timeout_s):
+    return LocalCluster(1, node_command=[sys.executable, "-c", NODE_SCRIPT, str(marker), str(timeout_s)])
+
+
+def test_rollback_ends_without_the_input_and_a_repetition_adds_it(tmp_path):
+    with create_cluster(marker := tmp_path / "marker", 1) as cluster:
+        fleet = Fleet(cluster, "chain", 4)
+        round_id, expected = fleet.run_rounds(4), list(fleet.models)
+        assert "store-3" in list_input_ids(expected[0])
+        fleet.run_rounds(2, is_corrupt=True)
+        marker.touch()
+        with ThreadPoolExecutor() as executor:
+            try:
+                assert executor.submit(fleet.roll_back, to_round=round_id).result(60).inexact_count == 4
+            finally:
+                marker.unlink()
+
+        for model, source in zip(fleet.read_models(), expected, strict=True):
+            assert list_input_ids(model) == list_input_ids(source) - {"store-3"}
+            assert not model.replacement.is_exact
+        assert not fleet.roll_back(to_round=round_id).inexact_count
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+        assert not cluster.admin.plan_rollback("chain", to_round=round_id).client_count
+
+
+def test_move_waits_for_a_pending_rollback(tmp_path):
+    with (
+        create_cluster(marker := tmp_path / "marker", 3600) as cluster,
+        LocalCluster(1) as destination,
+        ThreadPoolExecutor() as executor,
+    ):
+        fleet = Fleet(cluster, "chain", 4)
+        round_id, expected = fleet.run_rounds(4), list(fleet.models)
+        fleet.run_rounds(2, is_corrupt=True)
+        marker.touch()
+        try:
+            executor.submit(fleet.roll_back, to_round=round_id)
+            wait_until(lambda: cluster.admin.get_rollback_status("chain").pending_count, "it starts", 60)
+            arguments = "federation", "move", "chain", "--to", destination.admin_path
+            move = executor.submit(run_command, cluster, *arguments)
+            wait_until(lambda: move.done() or destination.admin.find_phase("chain"), "the move starts", 60)
+            body = msgspec.json.encode(ExportCursor())
+            response = RawClient(cluster, cluster.admin_token).send(
+                "POST", "/v1/federations/chain/export/pages", body
+            )
+            assert response.json["code"] == "overloaded", "other errors end the move after 30 s"
+        finally:
+            marker.unlink()
+        move.result()
+        fleet.admin = destination.admin
+        assert list_contents(fleet.read_models()) == list_contents(expected)
