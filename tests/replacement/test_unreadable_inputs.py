@@ -71,7 +71,7 @@ def test_move_waits_for_a_pending_rollback(tmp_path):
             arguments = "federation", "move", "chain", "--to", destination.admin_path
             move = executor.submit(run_command, cluster, *arguments)
             wait_until(lambda: move.done() or destination.admin.find_phase("chain"), "the move starts", 60)
-            body = msgspec.json.encode(ExportCursor())
+            body = msgspec.msgpack.encode(ExportCursor())
             response = RawClient(cluster, cluster.admin_token).send(
                 "POST", "/v1/federations/chain/export/pages", body
             )
