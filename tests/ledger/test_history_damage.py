@@ -1,6 +1,7 @@
 """A receipt or lineage that is intact on some node is neither lost nor answered as expired."""
 
 import asyncio
+import contextlib
 import sys
 import threading
 
@@ -75,3 +76,26 @@ def test_running_node_repairs_damaged_and_deleted_history_files_from_its_peers()
         assert wait_until(read_lineage, "node 0 answers again") == expected
         wait_until(lambda: not any(path.exists() for path in paths), "the scrub finds the other files", 120)
         assert not directory.with_name("damaged").exists()
+
+
+def test_single_node_answers_expired_for_a_deleted_history_file_only_after_the_retention():
+    with LocalCluster(1, node_command=[sys.executable, "-c", SEAL_EVERY_ROW]) as cluster:
+        cluster.create_federation("f", create_parameters(size=10))
+        client, directory = RawClient.enroll(cluster, "f"), cluster.get_data_directory(0) / "ledger-history"
+        for sequence in (1, 2):
+            sync_model(client, sequence)
+        wait_until(lambda: count_models(directory.with_name("ledger.sqlite")) == 2, "it has a checkpoint")
+        wait_until(lambda: not any(directory.glob("*.journal")), "it has sealed its rows")
+        cluster.kill_node(0)
+        for path in directory.glob("*.models"):
+            path.unlink()
+        cluster.start_node(0, wait=False)
+
+        def read_status(path):
+            with contextlib.suppress(OSError):
+                return client.send("GET", path).status
+
+        wait_until(lambda: read_status("/model") == 200, "the node serves", 120)
+        client.send("GET", "/models/1/lineage").assert_error(503, "unavailable")
+        cluster.admin.update_settings("f", {"upload_retention_s": 1, "history_retention_s": 1})
+        wait_until(lambda: read_status("/models/1/lineage") == 410, "the lineage expires", 120)

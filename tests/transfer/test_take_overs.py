@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -252,3 +253,32 @@ def test_federation_moves_after_a_resume_that_has_repeated_a_change(first, secon
     run_command(first, "federation", "move", name, "--to", second.admin_path)
     status = second.admin.get_phase(name)
     assert (status.phase, status.archive_state) == ("active", "archived")
+
+
+def test_backup_from_a_host_with_a_fast_clock_hides_no_later_deletion(first, name, tmp_path, monkeypatch):
+    create_history(first, name)
+    read_clock = time.time
+    with monkeypatch.context() as patches:
+        patches.setattr("time.time", lambda: read_clock() + 3600)
+        transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    first.admin.delete_federation(name, confirm=name)
+    transfer.restore_federation(first.admin, tmp_path / "backup")
+    assert "--undelete" in resume_federation(first, name, exit_code=1)
+    resume_federation(first, name, "--undelete")
+
+
+def test_undeletion_keeps_a_revocation_that_overlaps_the_deletion(first, name, path, monkeypatch):
+    with AdminClient.from_file(first.admin_path) as admin:
+        find_phase = admin.find_phase
+
+        def revoke_after_read(name):
+            monkeypatch.setattr(admin, "find_phase", find_phase)
+            status = find_phase(name)
+            first.admin.revoke_client(name, "a")
+            return status
+
+        monkeypatch.setattr(admin, "find_phase", revoke_after_read)
+        admin.delete_federation(name, confirm=name)
+    transfer.restore_federation(first.admin, path)
+    resume_federation(first, name, "--undelete")
+    assert first.admin.find_client(name, "a").token_hash is None
