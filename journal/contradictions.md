@@ -1,10 +1,10 @@
 # Contradictions between the documents of 0.3.0
 
-An independent tester (a model) listed every promise of the brief and the manual, and found 24 pairs that disagreed. Where they differed in substance, the code had to keep the stronger one.
+An independent tester (a model) listed every promise of the requirements and the manual, and found 24 pairs that disagreed. Where they differed in substance, the code had to keep the stronger one.
 
 | The statements | Settled by |
 |---|---|
-| Every acknowledged upload survives; only retained ones do | Retention is a deliberate reading of the brief. The README's limits now state it |
+| Every acknowledged upload survives; only retained ones do | Retention is a deliberate reading of the requirements. The README's limits now state it |
 | Weights follow similarity; they also follow age, noise and direction | Deliberate: these terms estimate similarity from noisy uploads. docs/quality.md has the rule |
 | No sales are shared; uploads showed daily totals after 13 weeks | Code: [secret noise](bugs/daily-sales-in-upload.md). What remains is in [what uploads cannot show](bugs/what-uploads-cannot-show.md) |
 | A lineage lists acknowledged uploads; it lists committed ones | Deliberate: a node cannot know whether its response arrived, and the retry gets the same receipt |

@@ -1,6 +1,6 @@
 # A node on several cores
 
-This design was replaced by [rounds in one process](rounds.md). It runs at commit 0bfaa27.
+This design was replaced by [rounds in one process](rounds-in-one-process.md). It runs at commit 0bfaa27.
 
 ## Problem
 
