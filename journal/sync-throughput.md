@@ -37,6 +37,41 @@ base versions, shapes and token renewal, for about 0.2 of the remaining 0.55 ms.
 These come from the machines' profiles and metrics, and have unit tests. None was measured by itself: 15 nodes on six cores do not collapse (404 syncs/s with 600 in progress, 436 with 3,600), because handshakes run out of CPU first.
 With the GIL slowed five times and nodes paused at random, the checked generator ran out of CPU before the nodes did.
 
+## Against release 0.4.0
+
+`benchmarks/sync_throughput.py` with the nodes of 7befe4f and of b5e378b2 in turn, and the latter's checked generator for both. One machine of 32 AMD EPYC cores and one disk, without an archive.
+Its host took 80 to 455 core-seconds in each pass of about 110 s, and its cores need twice the CPU time of those above. All runs are listed. Every sync completed, and no answer was wrong.
+
+| Load | Figure | 0.4.0 | b5e378b2 | Ratio of the medians | Goal |
+|---|---|---|---|---|---|
+| 5 nodes, 200,000 parameters, saturated | CPU ms | 14.3, 13.0, 13.5 | 10.9, 10.8, 9.2 | **0.80** | 0.6 |
+| | Syncs/s | 538, 591, 685 | 771, 888, 924 | 1.50 | |
+| | p99 s | 1.4, 1.7, 1.2 | 1.7, 1.8, 1.7 | 1.25 | |
+| 15 nodes, the same | CPU ms | 27.1, 26.3, 20.1 | 24.0, 23.3, 26.4 | **0.91**, within the range | 0.45 |
+| | Syncs/s | 489, 490, 808 | 472, 576, 399 | 0.96 | |
+| | p99 s | 3.9, 3.4, 2.5 | 4.4, 3.1, 7.8 | 1.29 | |
+| 5 nodes, 11,000 parameters | Syncs/s | 769, 907, 1,059 | 1,528, 1,881, 1,972 | **2.07** | 2.5 |
+| | CPU ms | 8.6, 8.1, 7.2 | 4.9, 4.5, 4.0 | 0.56 | |
+| The same in 200 federations | Syncs/s | 393, 429, 564 | 1,472, 1,283, 1,755 | 3.43 | |
+| | Against one federation | 0.51, 0.47, 0.53 | 0.96, 0.68, 0.89 | **0.89** itself | 0.8 |
+| 5 nodes, 200,000 parameters, 100 syncs/s | CPU ms | 31.2, 30.4, 30.7 | 31.1, 31.1, 27.2 | **1.01** | 1 |
+| | p50 ms | 41, 40, 40 | 36, 36, 30 | 0.90 | |
+
+The models of 200 federations have 19 to 22 inputs instead of 33, which favors them in both releases.
+
+**What limits the misses.** On the faster cores a large sync takes about 5.1 ms on five nodes, 1.5 times the roofline of 3.4 ms. The goal of 0.6 is 3.9 ms.
+
+| Part | Measured ms | Roofline ms |
+|---|---|---|
+| The client's TLS and sockets | 0.95 | 1.06 |
+| Four copies to the peers, and five writes | 1.7 | 1.27 |
+| Sketch, hashes, neighbors and blend | 0.97 | 0.99 |
+| Event loops, checkpoints and history | 1.1 | |
+| etcd | 0.37 | 0.09 |
+
+The bytes are within a fifth of their limit, and the rest is Python and etcd, about half of it the fixed cost of a round. That cost is unchanged at low load, and on 15 nodes every node pays it for every round.
+With small models the limit is each node's GIL. The worse tail on 15 nodes is not explained: they share one disk, and locally a few blends of that load took over 4 s.
+
 ## Free-threaded Python
 
 conda-forge's builds with OpenSSL 3.6, against 3.11 with OpenSSL 3.0. The data is in memory, which adds 0.5 ms for large models. Two runs each: syncs/s (CPU ms).
