@@ -70,7 +70,7 @@ The models of 200 federations have 19 to 22 inputs instead of 33, which favors t
 | etcd | 0.37 | 0.09 |
 
 The bytes are within a fifth of their limit, and the rest is Python and etcd, about half of it the fixed cost of a round. That cost is unchanged at low load, and on 15 nodes every node pays it for every round.
-With small models the limit is each node's GIL. The worse tail on 15 nodes is not explained: they share one disk, and locally a few blends of that load took over 4 s.
+With small models the limit is each node's GIL. The worse tail on 15 nodes is not explained: they share one disk. In one of two local runs of that load, 20 blends took over 4 s.
 
 ## Free-threaded Python
 
