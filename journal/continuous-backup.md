@@ -51,9 +51,47 @@ checkpoint. That is the likely cause, so now only the first page of a manifest w
 The scenario `site-loss` of `experiments/promise_check` kills a minority, later wipes every node, and restores from the archive under load. With three nodes and three
 recorders, 0 of 567,315 cases failed.
 
+## Successive backups
+
+Each claim of a chain starts a new backup, which copies the old rows last. A second loss in those hours restored without them, and then deleted the previous backup, which had them. An
+owner that found a damaged object had the same window. And a `resume` after the restore of an older file deleted the only copy of the later uploads.
+
+| Option | Verdict |
+|---|---|
+| Restore only complete backups | It loses the uploads since the last `resume` instead |
+| The new manifest adopts the old segments | No second upload, but a former owner that is not fenced yet still compacts them, and two claims would own one directory |
+| **The manifest names a predecessor, and a restore reads that one's latest manifest** | Chosen. It nests to any depth, and disappears when the backup is complete |
+
+The new backup's base is the end of what both have in common. After an import that is the import's base, and the ids and positions are converted as the import did. In the same cluster it is the last
+manifest that the ledger has confirmed, which is right after a rollback of the disks too.
+
+A replaced backup is deleted at once only if the federation has the receipt of its last upload, since a history with that receipt has all earlier ones. Otherwise it stays for up to 7 days. A later erasure
+deletes it, which is simpler than rewriting another claim's objects, and never leaves erased bytes.
+
+## The cost
+
+With 200 federations the backup had raised the CPU for each sync from 3.13 to 4.47 ms. A federation's step costs about 8 ms however few uploads it has, and a local cluster ran it every 5 s instead of every 20 s.
+
+| Change | Gain |
+|---|---|
+| A local cluster uses the interval of 20 s | A quarter of the steps. A real cluster had that already |
+| An idle federation gets no task, and the jobs are listed every 5 s instead of in each poll | From 178 to 43 samples of the GIL in 20 s, with 1,000 idle federations |
+| A segment is streamed in reads of 2 MiB, and leaves the page cache | A node's memory rose by 74 MB over 800 syncs of 800 KB, and now by 6 MB |
+| A page's clients are encoded 64 at a time before its position is fixed | It removes a pause of the event loop of 115 ms, estimated from the profile |
+| Each job has its own offset in the interval; few rows are encoded without a thread; parents are synced once | Not measured apart |
+
+Three nodes, `int8`, persistent connections and 42 s, on three shared cores. One run each, and the p99 is within the machine's noise.
+
+| Load | CPU ms without; with an archive | p99 ms | Highest lag |
+|---|---|---|---|
+| 200 federations, 11,000 parameters, saturated at 660 syncs/s | 2.21; 2.46 | 640; 783 | 23 s |
+| 200,000 parameters, 84 syncs/s | 13.4; 14.3 | 99; 175 | 24 s |
+| One node, 12,000 clients, saturated at 900 syncs/s | | | 20 s |
+
 ## Limits
 
-- Each claim of a chain starts a new backup. If the site is lost again before that one has its old rows, the restore lacks them, although the previous backup may still have them.
+- The first backup in an archive has no predecessor, so a restore lacks the old rows until it is complete. Each `resume` uploads the backup anew.
+- Old rows pass through the log, at about 5,500 syncs/s on three shared cores.
 - An erasure reads the rows of all segments, and writes all clients again. No manifest is written during a pass over all clients, which matters near a million.
 - The owner finds a damaged object only when it rewrites it, and a missing one when it lists the directory. Nothing reads the backup periodically.
 - A restore holds all client rows in the memory of one node.
