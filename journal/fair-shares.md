@@ -40,9 +40,11 @@ clients in every phase, three nodes on two or three cores, and 9 to 10 s at twic
 | One at a time, which a slow disk or a distant zone cannot afford | 293 | 0.8, 1.6 s | 2.0 | 101% | 97% |
 | One *preparation* at a time | 370 | 1.1, 2.0 s | 2.2 | 101% | 72% |
 | **The gate:** also wait twice as long as that preparation waited for a processor | 416 | 0.9, 1.5 s | 2.3 | 64% | 65% |
+| The gate, 40 minutes later | 361 | 0.75, 1.5 s | 2.1 | 106% | 94% |
+| The same at four times the peak for 6 s, of which goodput covers the last 3 | 329 | 1.0, 2.4 s | 2.4 | 62% | 87% |
 
-The machine's speed drifted by half, also within the last two runs, whose syncs for each CPU second fell with their goodput. At four times the peak on one core,
-before the last correction and the gate, syncs took 2.3 attempts and drained at 73%.
+The machine's speed drifted by half, which may explain the drains of 72 and 65%: the peak was not measured again after these runs.
+Why goodput falls during a front at four times the peak is not traced.
 
 **The p99 of 1 s is missed.** The order of the queue is right, but a small federation's upload shares a round of 40 large ones, which takes 0.35 s on two thirds of a core,
 and first waits for the previous round and for its handshake. Smaller rounds would cost goodput, since each has a fixed cost of 12 ms.
