@@ -74,3 +74,11 @@ and for 199 (175) ms when the status and the metrics are read.
 - **Deleting a federation** frees its clients at once: 150 to 200 ms for 1,000,000.
 - **A snapshot** is still a file on both nodes, 4.8 KB for each client, sent in chunks of 2 MiB. With 1,000,000 it took 2 to 3 minutes, and the sender's write-ahead log grows while it writes the file. The definitions of all federations are installed in one transaction.
 - **The first minute after a start** has stalls of 100 to 170 ms of wall time with 1,000,000 clients, while the repair scan, the scrub and the cache compete for the GIL and for three cores.
+
+## What a review found
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A cancelled caller of `write_checkpoint` released the lock while its thread continued. A resize cancels one when its step changes | The older checkpoint could commit after the next one, so the file was behind the position by which the log is trimmed. Its thread also read changes that the next one was extending | A task owns the write, and the next checkpoint or snapshot waits for it. Waiting in the cancelled caller would have tied its timeout to the disk |
+| A snapshot whose last transaction failed left the ids of the stored federations unknown, and without them no obsolete row was deleted | Each further attempt added a copy of all clients, which a full disk never recovers from | The ids are read from the file when they are unknown |
+| 0.4.0 imported any text as the digest of a receipt without bytes, and 0.3.0 also as that of a model | The migration raised at each start, or the history's conversion at each step | Such a digest becomes 64 zeros, which match no payload either |

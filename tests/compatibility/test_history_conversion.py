@@ -7,11 +7,12 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
-from fedkin.ledger.database.damage import decode_row
+from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.database.legacy_history import conversion
 from fedkin.ledger.history.piece import DamagedPieceError
-from fedkin.ledger.state import Model, Upload
+from fedkin.ledger.state import ClientRow, Model, Upload
 from tests.ledger.stored_history import run_maintenance
 from tests.ledger.test_database_damage import flip_last_bit
 from tests.ledger.test_replica import list_retained_ids, open_replica
@@ -104,3 +105,35 @@ def test_state_is_converted_by_the_start_after_an_interrupted_one(tmp_path, monk
         open_replica(path, 1)
     assert expected.state.federations
     assert open_replica(path, 1).state == expected.state
+
+
+@pytest.mark.parametrize("digest", ["not hexadecimal", "ab" * 33, ""])
+def test_invalid_digests_that_a_release_has_imported_become_zeros(tmp_path, digest):
+    """0.4.0 did not check the digest of a receipt without bytes, and 0.3.0 not that of a model."""
+    path = extract_ledger("0.4.0", tmp_path)
+    upload, other_upload, *_ = read_rows(path, f"uploads {CURRENT}", Upload)
+    client = next(each for each in read_rows(path, f"clients {CURRENT}", ClientRow) if each.model)
+    model = client.model
+    client.model = replace(model, blend=replace(model.blend, digest=digest))
+    key = model.federation, model.client_id, model.version
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        for table, row, condition, values in [
+            ("uploads", replace(upload, digest=digest), "upload_id = ?", [upload.upload_id]),
+            ("models", client.model, "federation = ? AND client_id = ? AND version = ?", key),
+            ("clients", client, "federation = ? AND client_index = ?", [model.federation, client.index]),
+        ]:
+            query = f"UPDATE {table} SET data = ? WHERE {condition}"
+            assert connection.execute(query, (encode_row(row), *values)).rowcount == 1
+    replica, expected_model = (
+        open_replica(path, 1),
+        replace(model, blend=replace(model.blend, digest="0" * 64)),
+    )
+    assert replica.state.federations[model.federation].clients[model.client_id].model == expected_model
+    for _ in range(2):
+        assert replica.database.history.list_models(*key, 1) == [expected_model]
+        assert replica.find_uploads([upload.upload_id, other_upload.upload_id]) == [
+            replace(upload, digest="0" * 64),
+            other_upload,
+        ]
+        run_maintenance(replica)
+    assert not replica.database.history.store.view.earlier_history

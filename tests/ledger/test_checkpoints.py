@@ -3,6 +3,8 @@
 import asyncio
 import random
 import sqlite3
+import threading
+from unittest.mock import Mock
 
 import pytest
 
@@ -127,6 +129,60 @@ async def test_snapshot_takes_small_transactions_and_a_failed_one_changes_nothin
     assert restarted.state == open_replica(path).state == sender.state
     ((row_count,),) = restarted.database._writer.execute("SELECT count(*) FROM clients")
     assert row_count == len(sender.state.federations["f"].clients)
+
+
+async def test_snapshots_whose_last_transaction_fails_do_not_accumulate_rows(tmp_path, monkeypatch):
+    """On a full disk, those rows would make every later attempt fail too."""
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine)
+    for position, record in enumerate(driver.log, 1):
+        receiver.machine.apply(position, record)
+    driver.apply(CredentialRecord("f", [CredentialChange(each, 0, "hash") for each in CLIENT_IDS]))
+    assert await sender.write_checkpoint() and await receiver.write_checkpoint()
+    sender.database.export_snapshot(snapshot_path := tmp_path / "snapshot")
+    monkeypatch.setattr(snapshots, "import_state", Mock(side_effect=sqlite3.OperationalError("interrupted")))
+    row_counts = set()
+    for _ in range(3):
+        with pytest.raises(sqlite3.OperationalError, match="interrupted"):
+            await receiver.install_snapshot(snapshot_path)
+        row_counts.update(receiver.database._writer.execute("SELECT count(*) FROM clients").fetchone())
+    assert len(row_counts) == 1
+    assert receiver.database.purge_deleted_bytes()
+    assert receiver.state.federations["f"].clients
+    assert open_replica(tmp_path / "receiver").state == receiver.state
+
+
+async def test_checkpoint_of_a_cancelled_caller_ends_before_the_next_one(tmp_path, monkeypatch):
+    replica = open_replica(tmp_path / "ledger")
+    driver = LedgerDriver(3, replica.machine)
+    driver.apply(CredentialRecord("f", [CredentialChange(each, 0, "hash") for each in CLIENT_IDS[:2]]))
+    uploads = [driver.apply(driver.create_upload(CLIENT_IDS[0], 1, [])).upload]
+    write_checkpoint, positions = replica.database.write_checkpoint, []
+    has_started, may_continue, has_ended = threading.Event(), threading.Event(), threading.Event()
+
+    def delay_first_checkpoint(checkpoint):
+        if is_first := not has_started.is_set():
+            has_started.set()
+            may_continue.wait(60)
+        write_checkpoint(checkpoint)
+        positions.append(checkpoint.position)
+        if is_first:
+            has_ended.set()
+
+    monkeypatch.setattr(replica.database, "write_checkpoint", delay_first_checkpoint)
+    first = asyncio.create_task(replica.write_checkpoint())
+    assert await asyncio.to_thread(has_started.wait, 60)
+    first.cancel()
+    await asyncio.wait([first])
+    uploads.append(driver.apply(driver.create_upload(CLIENT_IDS[1], 1, [])).upload)
+    second = asyncio.create_task(replica.write_checkpoint())
+    await asyncio.wait([second], timeout=0.5)
+    may_continue.set()
+    assert await second and await asyncio.to_thread(has_ended.wait, 60)
+    restarted = open_replica(tmp_path / "ledger")
+    assert restarted.state == replica.state
+    assert restarted.find_uploads([each.upload_id for each in uploads]) == uploads
+    assert positions == [driver.cluster.position - 1, driver.cluster.position]
 
 
 @pytest.mark.parametrize("uploads_per_iteration", [1, 20])

@@ -4,13 +4,13 @@ import asyncio
 import sqlite3
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import structlog
 
 from fedkin.ledger.database import Database
-from fedkin.ledger.database.checkpoints import begin_checkpoint
+from fedkin.ledger.database.checkpoints import Checkpoint, begin_checkpoint
 from fedkin.ledger.database.clients import ClientCopies, copy_clients
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
@@ -57,6 +57,7 @@ class Replica:
     def __init__(self, database: Database) -> None:
         self.database = database
         self._checkpoint_lock = asyncio.Lock()
+        self._write_task: asyncio.Task[bool] | None = None
         try:
             self._reset_state(database.load_state(), database.load_history_gap())
         except BaseException:
@@ -82,22 +83,38 @@ class Replica:
         """Sync the state to disk. Return False if the disk is full; the changes then stay in memory."""
         if self.database.damage:
             raise self.database.damage
-        async with self._checkpoint_lock:
+        async with self._lock_checkpoints():
             clients = await self._copy_changed_clients()
             if self.state.cluster.position == self._checkpoint_position:
                 return True
             finish_checkpoint = begin_checkpoint(self.state, self._unsynced, clients)
             position, attempt_horizon = self.state.cluster.position, self.state.cluster.attempt_horizon
-            try:
-                await asyncio.to_thread(lambda: self.database.write_checkpoint(finish_checkpoint()))
-            except sqlite3.OperationalError as error:
-                if not is_disk_full(error) or self._unsynced.count_uploads() > MAX_UNSYNCED_UPLOADS:
-                    raise
-                _logger.warning("checkpoint_failed", cause=str(error))
-                return False
-            self._unsynced = Changes()
-            self._checkpoint_position, self.synced_attempt_horizon = position, attempt_horizon
-            return True
+            self._write_task = asyncio.create_task(
+                self._sync_checkpoint(finish_checkpoint, position, attempt_horizon)
+            )
+            return await asyncio.shield(self._write_task)
+
+    @asynccontextmanager
+    async def _lock_checkpoints(self) -> AsyncIterator[None]:
+        """The thread of a cancelled caller continues. It reads `_unsynced`, and must not commit last."""
+        async with self._checkpoint_lock:
+            if self._write_task and not self._write_task.done():
+                await asyncio.wait([self._write_task])
+            yield
+
+    async def _sync_checkpoint(
+        self, finish_checkpoint: Callable[[], Checkpoint], position: int, attempt_horizon: int
+    ) -> bool:
+        try:
+            await asyncio.to_thread(lambda: self.database.write_checkpoint(finish_checkpoint()))
+        except sqlite3.OperationalError as error:
+            if not is_disk_full(error) or self._unsynced.count_uploads() > MAX_UNSYNCED_UPLOADS:
+                raise
+            _logger.warning("checkpoint_failed", cause=str(error))
+            return False
+        self._unsynced = Changes()
+        self._checkpoint_position, self.synced_attempt_horizon = position, attempt_horizon
+        return True
 
     async def _copy_changed_clients(self) -> list[ClientCopies]:
         """Move all changes to `_unsynced`, and return copies of its clients at the current position.
@@ -126,7 +143,7 @@ class Replica:
 
     async def install_snapshot(self, path: Path) -> None:
         """Adopt a peer's snapshot. The state must be synced."""
-        async with self._checkpoint_lock:
+        async with self._lock_checkpoints():
             database, cluster = self.database, self.state.cluster
             await asyncio.to_thread(database.import_snapshot, path, cluster.position)
             self._reset_state(await asyncio.to_thread(database.load_state), database.load_history_gap())

@@ -69,7 +69,7 @@ class Database:
         self._import_lock = threading.Lock()
         """Keeps the clients that an import has staged from being deleted. It precedes `_write_lock`."""
         self._federation_ids: set[int] | None = None
-        """Those of the stored state, once it is loaded."""
+        """Those of the stored state, or None if they must be read from it."""
         self._has_obsolete_rows = True
         """False if the table `clients` is known to have only current rows."""
         self._store = HistoryStore(get_history_directory(path), self._write_lock, self._commit_manifest)
@@ -229,8 +229,10 @@ class Database:
     def _delete_obsolete_rows(self) -> bool:
         """Delete some rows of deleted federations and replaced states. Return whether to call it again."""
         with self._detect_damage(), self._import_lock, self._write_lock:
-            if not self._has_obsolete_rows or self._federation_ids is None:
+            if not self._has_obsolete_rows:
                 return False
+            if self._federation_ids is None:
+                self._federation_ids = set(snapshots.read_federation_ids(self._writer))
             with self._write_transaction() as writer:
                 has_more_rows = clients.delete_obsolete_rows(writer, self._federation_ids)
             self._has_obsolete_rows = has_more_rows

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedkin.ledger.database.checkpoints import read_federations
 from fedkin.ledger.database.clients import ROWS_PER_TRANSACTION, copy_clients, write_clients
 from fedkin.ledger.database.damage import decode_row, encode_row
+from fedkin.ledger.database.legacy_history.digests import normalize_model_digest, normalize_upload_digest
 from fedkin.ledger.database.tables import (
     SCHEMA,
     STATE_SCHEMA,
@@ -66,6 +67,8 @@ def _convert_state_tables(writer: sqlite3.Connection) -> None:
     for federation in read_federations(writer):
         for (data,) in writer.execute(query, (federation.name,)):
             if (row := decode_row("clients", data, ClientRow)).index == len(federation.clients):
+                row.upload = row.upload and normalize_upload_digest(row.upload)
+                row.model = row.model and normalize_model_digest(row.model)
                 federation.add_client(row.client_id).set_row(row)
         for start in range(0, len(federation.clients), ROWS_PER_TRANSACTION):
             copies = copy_clients(federation.clients_by_index[start : start + ROWS_PER_TRANSACTION])

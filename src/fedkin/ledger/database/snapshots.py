@@ -46,12 +46,12 @@ def export_state(connection: sqlite3.Connection) -> None:
     connection.execute(
         "CREATE TABLE snapshot.clients AS SELECT federation_id, client_index, data FROM main.clients "
         "WHERE generation = ? AND federation_id IN (SELECT value FROM json_each(?))",
-        (clients.read_generation(connection), json.dumps(_read_federation_ids(connection))),
+        (clients.read_generation(connection), json.dumps(read_federation_ids(connection))),
     )
     verify_snapshot(connection, STATE_TABLES)
 
 
-def _read_federation_ids(connection: sqlite3.Connection) -> list[int]:
+def read_federation_ids(connection: sqlite3.Connection) -> list[int]:
     federation_ids = []
     for name, data in connection.execute("SELECT name, data FROM main.federations"):
         lifecycle = decode_row("federations", data, FederationRow).lifecycle or Lifecycle()

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from fedkin.ledger.database.damage import InvalidRowError, decode_row
+from fedkin.ledger.database.legacy_history.digests import normalize_model_digest, normalize_upload_digest
 from fedkin.ledger.database.legacy_history.split import get_read_only_uri
 from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.history.rows import (
@@ -74,7 +75,7 @@ class LegacyFile:
                         damaged_keys.append((federation_id, key))
                 continue
             if (federation_id := self.find_federation_id(view, row.federation)) is not None:
-                rows.append(row)
+                rows.append(normalize_model_digest(row) if table is MODELS else normalize_upload_digest(row))
                 federation_ids.append(federation_id)
                 expiry_keys.append(int(expiry_key or self.position))
         if table is MODELS:
