@@ -34,3 +34,19 @@ Local runs had hidden all this, since their cores ran out first.
 
 The feedback was cut in five places: late blends no longer multiply, a late peer gets more time, a healthy holder is asked again before stand-ins, history and checkpoints hold the GIL less, and stand-ins decode in bulk.
 Local runs never produced the collapse, so they cannot show its end. Does the same cluster now keep its throughput under overload, at which rate does it meet the p99, and does a lost slice drain?
+
+## Second run: 73522164
+
+Other machines of the same kind, whose hosts took up to 4.3 cores. One run each. Latencies are the range over the four generators. No answer was wrong.
+
+| Load | Result |
+|---|---|
+| Vendor at 1,000 syncs/s for 20 s | All completed. p50 0.29 to 0.40 s, p99 2.6 to 3.4 s, maximum 5.6 s, 1.19 attempts each |
+| The same for 40 s, with a zone killed after 10 s and started 10 s later | All completed. p50 0.5 to 0.7 s, p99 3.8 to 4.3 s, maximum 12 s |
+| Vendor at 3,000 syncs/s for 20 s | 1,750 syncs/s were answered during the burst. One generator finished after 86 s, with a p99 of 26 s and 1% failed syncs. The others were stopped after about 100 s |
+| 24,000 clients of 200,000 parameters, saturated | 1,560 syncs/s, p99 3.2 s |
+| The same at 800 syncs/s, with the holders of one slice killed | Unfinished when it was stopped, about 90 s after the fault. A node decoded 115 to 145 uploads a second, of the 2,000 that it needs |
+
+The collapse has ended: 4 verdicts of "unreachable" instead of 5,778 in a longer run, and about 200 threads on a node instead of 1,475. **Every goal on these machines is still missed,** and the throughput is that of 0.4.0.
+I had expected the cheaper sync path to show here. It did on five nodes, but on 15 the fixed cost of a round, which every node pays, and the waits for the GIL on stolen cores set the limit.
+Release 0.4.0 was not run on the same machines. The first run wasted three minutes on a second preload, and nine on generators without a time limit.
