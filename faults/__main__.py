@@ -19,7 +19,7 @@ import msgspec
 
 from faults.history import load_history
 from faults.injector import IsolatedInjector
-from faults.report import Report, create_report, format_report
+from faults.report import LATE_SYNC_STATUS, Report, create_report, format_report
 from faults.resize import run_resizes
 from faults.runner import LAUNCHER, run_faults
 from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, count_round_faults, generate_episodes
@@ -38,7 +38,6 @@ from fedkin.simulation.burst.workload import Partition, Workload
 from fedkin.testing import LocalCluster
 
 MIN_FAULT_COUNT = 70
-LATE_SYNC_STATUS = 3
 BURST_FAULTS = (*NETWORK_FAULTS, *DISK_FAULTS, "wipe", "throttle_cpu", "throttle_link", "throttle_disk")
 BURST_DISK_SIZE_BYTES = 32 * 2**30
 _COMMAND = (sys.executable, "-m", "faults")
@@ -139,6 +138,13 @@ def main() -> None:
     default=0,
     help="Clients of a second federation with rollbacks, partitions and first models.",
 )
+@click.option(
+    "--other-federations",
+    "other_federation_count",
+    default=0,
+    help="Further recorded federations. The episodes with a restore are skipped.",
+)
+@click.option("--seal-history", "seals_history", is_flag=True, help="Seal the history every 32 rows.")
 @click.option("--access", "has_access_traffic", is_flag=True, help="Also renew and revoke tokens.")
 @_add_traffic_options
 def run_local(
@@ -157,6 +163,8 @@ def run_local(
     first_node_count: int | None,
     replaced_client_count: int,
     has_access_traffic: bool,
+    other_federation_count: int,
+    seals_history: bool,
 ) -> None:
     """Run seeded faults on one local cluster."""
     if zone_round_trips_ms and not isolate:
@@ -187,6 +195,8 @@ def run_local(
         first_node_count=first_node_count,
         replaced_client_count=replaced_client_count,
         has_access_traffic=has_access_traffic,
+        other_federation_count=other_federation_count,
+        seals_history=seals_history,
     )
     _exit_with_report(report)
 

@@ -20,6 +20,8 @@ from faults.timing import check_timing
 
 MAX_LISTED_VIOLATIONS = 5
 RESOURCE_INTERVAL_COUNT = 6
+LATE_SYNC_STATUS = 3
+"""The exit status of a run without violations in which a sync missed the latency target."""
 
 
 class FaultFigures(msgspec.Struct):

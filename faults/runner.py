@@ -16,8 +16,10 @@ import psutil
 from faults.access_traffic import run_access_traffic
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
+from faults.launcher import get_sealing_path
 from faults.next_release import read_release_offset
 from faults.noisy_federation import run_noisy_federation
+from faults.other_federations import run_other_federations
 from faults.replacements import run_replaced_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
@@ -183,6 +185,8 @@ def run_faults(
     first_node_count: int | None = None,
     replaced_client_count: int = 0,
     has_access_traffic: bool = False,
+    other_federation_count: int = 0,
+    seals_history: bool = False,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
@@ -209,6 +213,10 @@ def run_faults(
             has_enough_faults = min_fault_count is not None and fault_count >= min_fault_count
             if has_traffic_ended.is_set() or (has_enough_faults and has_enough_load()):
                 break
+            if other_federation_count and RESTORE_FAULTS.intersection(each.name for each in episode.faults):
+                continue
+            for config in injector.cluster.configs if seals_history else ():
+                get_sealing_path(config).touch()  # `damage_history` removes it.
             runner.run_episode(episode)
             fault_count += len(episode.faults)
         while not has_enough_load() and not has_traffic_ended.wait(0.25):
@@ -260,6 +268,8 @@ def run_faults(
             conditions.enter_context(run_replaced_federation(cluster, replaced_client_count, settings.seed))
         if has_access_traffic:
             conditions.enter_context(run_access_traffic(cluster, settings.seed))
+        if count := other_federation_count:
+            conditions.enter_context(run_other_federations(cluster, directory, count, settings.seed))
         asyncio.run(run_traffic(injector))
     return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
 

@@ -62,6 +62,7 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         | create_fault_run("fedamp", 7, "--weighting-rule=fedamp", "--syncs-per-s=50")
         | create_fault_run("rollback", 5, "--replaced-clients=24", "--syncs-per-s=20", *node_faults)
         | create_fault_run("extension", 5, "--extension-count=6", "--syncs-per-s=30", *node_faults)
+        | create_fault_run("shared", 5, "--other-federations=2", "--seal-history", "--syncs-per-s=20")
         | create_fault_run("slice", 9, "--only=slice", "--syncs-per-s=30"),
         "upgrades": create_fault_run("upgrade", 5, "--only=upgrade", "--syncs-per-s=50"),
         "transfers": create_scenario_run("move")

@@ -58,6 +58,7 @@ async def find_violated_promises(
             for disk in reversed(disks):
                 disk.unmount()
             for disk in disks:
+                disk.replace_image()
                 disk.mount()
             cluster.start_node(0)
             traffic.recorder.writer.write_event(verify_durability(cluster.admin))
