@@ -488,3 +488,43 @@ Five violations were planted in copies of the first record: a lost upload, a sec
 
 For promise 8, a relay captured 34 requests of `Client` and `TorchAdapter` to one node without TLS, in both encodings and with two retries. They held only the protocol's headers and the federation's tensors,
 including running statistics: no metadata, counter or excluded layer. Not checked: the JAX adapter, the store agent, clock skew, moves and restores from a backup.
+
+## Shared rounds, ledger columns and sealed history
+
+An independent tester (a model) ran up to four clusters beside tests and compilations on three cores, at a load average of 100 to 230 on 32 cores. The first three rows are of `f7c325fe`, the others of `f6f94cf4`.
+No run showed a lost upload, a second round id, an applied refusal, a lower version or a wrong blend. The last three had the cores nearly to themselves, and no late sync.
+
+"Four federations" are three recorded ones, with both encodings, three sizes and two rules, and the one with rollbacks. Their faults were kills, pauses, partitions, power cuts, and old and empty disks,
+alone and combined with others. "Sealed" means every 32 rows. Before, only `damage_history` made a node seal, and only one federation had the full checker. The suite's run `shared` now has both.
+
+| Nodes | Load | Faults | Syncs | Result |
+|---|---|---|---|---|
+| 3 | One federation, every episode | 73 | 8,693 | No violation. 26 late syncs, the longest refusal 3.9 s |
+| 5 | Four federations | | | Void: the tester's script could not start its client processes |
+| 5 | Four federations | 55 | 36,395 | **Failed**: one model without neighbors (below), and nine errors from healthy nodes within 4 s after a power cut of the majority. 194 refusals and 202 audited copies were right |
+| 3 | Four federations, sealed | 14 | 14,322 | **Failed on timing**: 40 syncs of one federation took over 15 s. 105 refusals and 111 copies were right |
+| 3 | Three federations, sealed | 14 | 2,823 | **Failed on timing**: 17 syncs over 15 s. The command also failed because its first version took the other federations' late syncs for violations |
+| 5 to 5 | `move` | | | Void: the recorder failed (below), and the load ended before the last fault |
+| 5 | `restore` | | | Void in the same way |
+| 3 | Resized from one node before the run | 20 | 2,509 | Passed |
+| 3 | Beside 1,500 noisy clients | 20 | 2,728 | The recorded federation passed. The run **failed**, since the noisy one had no recent upload at its end (below) |
+| 3 | Three federations, sealed, a short check of the command | 3 | 475 | Passed |
+
+**The model without neighbors was the rule's choice.** The workload takes each upload's noise from one of 65,536 offsets, by a CRC. Two clients of a group of four each drew the offset of the other's latest upload at once.
+A replay of the recorded uploads through `Attention`, without a server and with those two selections concurrent, gives the third client the weight 1.0 at the same upload, and three neighbors at its next one, as in the run.
+With the two selections in sequence it does not. So no node dropped a neighbor, and the check's premise, that a client with an alike neighbor keeps one, fails for near copies. It was 1 of 5,202 models. Neither the check nor the rule was changed.
+
+**The slow syncs were probably the recorder's.** Of the 40, 36 began after the last fault. In those 100 s the federation whose recorder shares its process with the audits and the rollbacks had a median of 2.6 s and a maximum of 22 s.
+The two with their own processes had 0.2 and 0.7 s, and at most 7 s. The five listed of the 17 ended within one millisecond, after a power cut. A control on idle cores was not run.
+
+**The library's recorder cannot read a difference.** It failed on an upload body that was not safetensors. On starved cores a client can take loopback for a slow link, and then sends differences, which is the likely cause.
+`experiments/promise_check` neither decodes those nor permits their headers. That is not fixed, so moves and restores of the new history have no independent check.
+
+**A federation at its storage limit made no progress.** The noisy one had exactly its 8 MiB, 6.1 MB of them latest uploads, and 9,141 recent refusals with a retention of 5 s. If the rest were inputs of current models,
+nothing can expire until the limit is raised, since only an upload releases them. That was not traced.
+
+**Planted defects.** `test_broken_servers.py` and `test_checker.py` passed 129 of 130 cases. In the other, the node could not start after the power cut, with `EIO`. A fault run had just created a mount namespace, which keeps the failed file system mounted.
+The test now copies the image first, as `test_power_loss.py` does, and detects the defect.
+
+**The lists of permitted fields.** `Fedkin-Base-Version` is [no longer in them](rollback.md#refusing-replaced-training). `faults/proxy.py` also permits `Fedkin-Base`, `Range` and `shape`, which name only what the server has sent.
+It refuses differences with 415, so no fault run checks their content. Not run: 7 or more nodes, zones, large models, upgrades, extensions, access, site loss, and faults during a resize.
