@@ -148,6 +148,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Separate machines and large fleets](scale.md) | Measures the removed sync paths of 0.1.0 and 0.2.0 |
 | [What the fixes cost a sync](cost-of-the-fixes.md) | |
 | [The Vendor load on separate machines](vendor-load.md) | |
+| [The bottleneck of the Vendor load](vendor-bottleneck.md) | |
 
 ## Tests and reviews
 

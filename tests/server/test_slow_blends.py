@@ -1,6 +1,7 @@
 """A slow blend delays no receipt and no other federation, and its work is not repeated."""
 
 import asyncio
+import contextlib
 import re
 import sys
 import time
@@ -14,6 +15,8 @@ from fedkin.client.admin.audit import audit_model
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.sync import shared_blends
 from fedkin.server.sync.assembly import ModelBytes
+from fedkin.server.sync.coordinator import MAX_SEPARATE_BLENDS
+from fedkin.server.sync.links import MAX_RUNNING_KEYS
 from fedkin.server.sync.plan import BlendPlan
 from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
 from fedkin.testing import LocalCluster
@@ -92,6 +95,44 @@ def test_hanging_blends_block_neither_their_receipts_nor_the_models_of_another_f
         for client in clients:
             wait_until(lambda each=client: each.send("GET", "/model").status == 200, "the model follows")
             assert client.send("GET").json["version"] == 1
+
+
+@contextlib.contextmanager
+def start_hanging_blends(cluster, federation_count, client_count):
+    """Yield the clients, whose uploads are saved while their blends hang. Then expect their models."""
+    names, clients = [f"f{index}" for index in range(federation_count)], []
+    for name in names:
+        cluster.create_federation(name, create_parameters(size=10))
+    with ThreadPoolExecutor(federation_count * client_count) as executor, contextlib.ExitStack() as faults:
+        for name in names:
+            faults.enter_context(inject_fault(cluster, [0], f"delay_blends_of_{name}"))
+        for _ in range(client_count):
+            clients += (group := [RawClient.enroll(cluster, name) for name in names])
+            for client in group:
+                executor.submit(sync_until_saved, client)
+            for client in group:
+                wait_until(lambda each=client: each.get_highest_sequence() == 1, "it is saved", 30)
+        yield clients
+    for client in clients:
+        wait_until(lambda each=client: each.send("GET", "/model").status == 200, "the model follows")
+
+
+@pytest.mark.parametrize(("federation_count", "client_count"), [(MAX_RUNNING_KEYS, 1), (8, 6)])
+def test_hanging_blends_of_several_federations_block_no_other_model(federation_count, client_count):
+    with LocalCluster(1, node_command=NO_TIMEOUT_COMMAND) as cluster:
+        other = enroll_client(cluster, "other")
+        with start_hanging_blends(cluster, federation_count, client_count):
+            sync_model(other, 1)
+
+
+def test_uploads_are_saved_while_the_queue_of_separate_blends_is_full():
+    with LocalCluster(1, node_command=NO_TIMEOUT_COMMAND) as cluster:
+        other = enroll_client(cluster, "other")
+        with start_hanging_blends(cluster, 2 * MAX_SEPARATE_BLENDS + 1, 1) as clients:
+            blend_count = count_blends(cluster)
+            sync_until_saved(other)
+            assert count_blends(cluster) == blend_count
+            clients.append(other)
 
 
 def test_retries_and_reads_share_the_late_blend_of_their_round():

@@ -78,14 +78,21 @@ class Assembly:
     """The rows of one federation are adjacent, and have one shape. `nodes` were sent the round's uploads.
 
     An assembly of several federations is *shared*. Its holders use only their memory, so that no federation
-    waits for the disk reads of another. `split_open_rows` continues what remains.
+    waits for the disk reads of another. `split_open_rows` continues what remains. `is_shared` makes one
+    federation's assembly shared too.
     """
 
     def __init__(
-        self, context: NodeContext, links: Links, rows: list[BlendRow], nodes: Collection[int]
+        self,
+        context: NodeContext,
+        links: Links,
+        rows: list[BlendRow],
+        nodes: Collection[int],
+        *,
+        is_shared: bool = False,
     ) -> None:
         self.rows = rows
-        self.is_shared = rows[0].runtime is not rows[-1].runtime
+        self.is_shared = is_shared or rows[0].runtime is not rows[-1].runtime
         self.is_finished = False
         self._context = context
         self._links = links

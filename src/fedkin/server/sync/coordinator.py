@@ -40,7 +40,8 @@ _MAX_ROUND_CREDIT = 4
 _MAX_THREAD_COUNT = 128
 """Of the rounds. Threads start on demand."""
 MAX_SEPARATE_BLENDS = 32
-"""Further ones wait for a thread. No round starts meanwhile, so admission refuses what cannot be blended."""
+"""Further ones wait for a thread. Meanwhile only a federation without an unfinished blend starts one, and
+above twice this number none does. Uploads are still stored."""
 
 _ROUND_SIZE = Histogram(
     "fedkin_round_uploads", "Uploads in each round of this node.", buckets=(1, 2, 4, 8, 16)
@@ -137,10 +138,12 @@ class Coordinator:
 
     def _start_round(self) -> asyncio.Task[None] | None:
         """Return None if every row waits for a running round or blend."""
-        if self._separate_count > MAX_SEPARATE_BLENDS:
-            return None
         max_count = MAX_RUNNING_ROUNDS + int(max(self._context.peers.round_trips_s) // SLOT_ROUND_TRIP_S)
         self._queue.max_timely_count = max_count
+        if self._separate_count <= MAX_SEPARATE_BLENDS:
+            self._queue.set_blend_limit(2 * max_count)
+        else:
+            self._queue.set_blend_limit(1 if self._separate_count <= 2 * MAX_SEPARATE_BLENDS else 0)
         rows = self._queue.take_rows(includes_uploads=self._round_count < max_count)
         self._round_count += bool(rows.uploads)
         if not rows.cost:

@@ -6,7 +6,7 @@ import statistics
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -78,6 +78,10 @@ class Link:
         self._wakeups: queue.SimpleQueue[_CallQueue] = queue.SimpleQueue()
         self._lock = threading.Lock()
 
+    @property
+    def has_free_key(self) -> bool:
+        return self._running_key_count < MAX_RUNNING_KEYS
+
     def get_waiting_time_s(self, queue_key: int = SHARED_QUEUE_KEY) -> float:
         """Return the age of the queue's oldest call that is being answered."""
         if not (call_queue := self._queues.get(queue_key)):
@@ -90,7 +94,7 @@ class Link:
             if not (call_queue := self._queues.get(queue_key)):
                 call_queue = self._queues[queue_key] = _CallQueue(queue_key)
                 if queue_key != SHARED_QUEUE_KEY:
-                    call_queue.is_waiting = self._running_key_count >= MAX_RUNNING_KEYS
+                    call_queue.is_waiting = not self.has_free_key
                     self._running_key_count += not call_queue.is_waiting
                     self._waiting_queues += [call_queue] * call_queue.is_waiting
             while call_queue.calls and call_queue.calls[0].is_obsolete():
@@ -207,6 +211,10 @@ class Links:
         """Leave out the nodes whose stores hang, unless the others are no quorum."""
         timely = [node for node in nodes if self.stores[node].get_waiting_time_s() < FAILURE_TIMEOUT_S]
         return timely if len(timely) >= quorum_size else nodes
+
+    def has_free_blend_keys(self, nodes: Iterable[int]) -> bool:
+        """Whether a further federation's blend would start at once on each of `nodes`."""
+        return all(self.blends[node].has_free_key for node in nodes)
 
     def get_typical_store_latency_s(self) -> float:
         """Durability can need the farthest zone, of which the median says nothing."""

@@ -74,7 +74,9 @@ def run_round(
         targets = distribution.targets if distribution else nodes
         rows, mixed_blends = split_mixed_rows(context, links, _list_blend_rows(features, reads), targets)
         if rows:
-            assembly = Assembly(context, links, rows, targets)
+            # With a key of its own, a round of one federation would wait for the disk reads of others.
+            is_shared = not links.has_free_blend_keys(targets)
+            assembly = Assembly(context, links, rows, targets, is_shared=is_shared)
             assembly.send_requests()
         gate.record_preparation(time.monotonic() - started_at - (time.thread_time() - start_cpu_s))
         started_at = record_phase("prepare", started_at)

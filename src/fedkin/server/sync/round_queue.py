@@ -30,11 +30,12 @@ class RoundRows:
 class RoundQueue:
     """A row's *cost* is the fraction of a round that it takes. Admission bounds the number of rows.
 
-    A federation with `2 * max_timely_count` unfinished blends only stores, and its models wait as reads.
+    A federation with its limit of unfinished blends only stores, and its models wait as reads.
     """
 
     def __init__(self, drop_read: Callable[[PendingBlend], None]) -> None:
         self.max_timely_count = MAX_TIMELY_BLENDS
+        self._max_blend_count = 2 * MAX_TIMELY_BLENDS
         self._drop_read = drop_read
         self._uploads = FairQueue[tuple[PendingUpload, float]]()
         self._reads = FairQueue[tuple[PendingBlend, float]]()
@@ -49,6 +50,13 @@ class RoundQueue:
 
     def has_rows(self, *, includes_uploads: bool) -> bool:
         return bool(self._reads or (includes_uploads and self._uploads))
+
+    def set_blend_limit(self, max_blend_count: int) -> None:
+        """Limit the unfinished blends of each federation. A higher limit unblocks the waiting rows."""
+        if max_blend_count > self._max_blend_count:
+            for runtime in list(self._blocked_rows):
+                self._unblock_rows(runtime)
+        self._max_blend_count = max_blend_count
 
     def add_row(self, row: PendingUpload | PendingBlend) -> None:
         runtime, cost = row.runtime, get_row_cost(row.runtime)
@@ -97,7 +105,7 @@ class RoundQueue:
             if self._timely_counts.get(runtime := upload.runtime, 0) >= self.max_timely_count:
                 self._blocked_rows[runtime].append(upload)
                 continue
-            upload.should_blend &= self._blend_counts.get(runtime, 0) < 2 * self.max_timely_count
+            upload.should_blend &= self._blend_counts.get(runtime, 0) < self._max_blend_count
             if upload.should_blend:
                 rows.blending_runtimes.add(runtime)
             rows.uploads.append(upload)
@@ -110,7 +118,7 @@ class RoundQueue:
             self._cost -= cost
             if not read.waiter_count:
                 self._drop_read(read)
-            elif self._blend_counts.get(read.runtime, 0) >= 2 * self.max_timely_count or (
+            elif self._blend_counts.get(read.runtime, 0) >= self._max_blend_count or (
                 self._timely_counts.get(read.runtime, 0) >= self.max_timely_count
             ):
                 self._blocked_rows[read.runtime].append(read)

@@ -1,0 +1,69 @@
+# The bottleneck of the Vendor load
+
+## What limits the second run
+
+The data are one run on 15 nodes at each rate: the generators' samples, the nodes' metrics over about 15 s, their logs, and GIL profiles of nodes 1, 6 and 11.
+The hosts took 0.1 to 4.3 of a node's 8 cores. The causes below are read from these data and from the code. No experiment has confirmed them, and none is fixed.
+
+At 1,000 syncs/s all 20,000 syncs succeeded, with a p50 of 0.35 s and a p99 of 2.92 s.
+
+| Syncs that were answered by | Count | p50 | p99 |
+|---|---|---|---|
+| Node 11, which lost 4.3 cores | 329 | 3.17 s | 5.29 s |
+| All other nodes | 19,671 | 0.35 s | 1.85 s |
+| The seven nodes that lost at most 1.6 cores | 12,042 | 0.31 s | 1.19 s |
+| The three that lost at most 0.7 | 5,424 | 0.28 s | 1.04 s |
+
+### 1. A node that applies the ledger late keeps taking uploads
+
+This makes the p99. Node 11 answered 1.6% of the syncs, and 169 of the slowest 200. A coordinator answers only after it has applied its own entry.
+That commit phase took 1.75 s there, 0.12 to 0.17 s on five other nodes, and 0.03 to 0.07 s on the remaining nine. Its store phase took 32 ms.
+
+A node redirects by `queue_delay_s`: twice the median age of its uploads in processing, plus its event loop's delay. Once the redirects have emptied the queue, only the loop's 84 ms remain,
+and the node takes uploads again, however late its ledger is. It accepted these numbers in consecutive seconds, of about 67 offered in each:
+
+    74 0 22 84 16 0 0 0 0 35 11 0 0 0 0 48 25 0 0 14
+
+The three middle groups waited up to 5.4, 3.6 and 3.4 s. The test for slow nodes compares store latencies, and had not flagged it at either scrape.
+
+Proposal: add the ledger's lag to `queue_delay_s`, as the age of the first position that a peer's heartbeat has reported and this node has not applied. Without node 11's syncs the p99 is 1.85 s.
+
+### 2. The repeated attempts are mostly redirects, and cost little
+
+18.8% of the syncs took a second attempt, and 0.2% a third. The nodes counted 3,258 `upload_refused` beside 15,310 uploads in rounds, and only 90 `model_pending`, 34 `outcome_unknown` and no `overloaded`.
+90% of the refusals came from six nodes (1, 4, 6, 8, 11 and 13), which lost 1.9 to 4.3 cores. Their event loops ran 31 to 84 ms late, against 2 to 22 ms.
+So the share depends on the difference between the nodes, and not on the distance to the target rate.
+
+The counter does not separate a redirect from a body that its client abandoned. The log, which has one line a second for each code, shows 102 redirects and 28 abandoned bodies.
+A redirect precedes the body. With two attempts the p50 was 0.47 s instead of 0.32 s, and 144 of the 197 syncs above 3 s had a single attempt. Fewer redirects would make the p99 worse.
+
+Proposal: count redirects under their own label, in the metric and in the benchmark.
+
+### 3. Redirects cannot relieve a slow node of a third of its work
+
+| Holder of the GIL, of 2,808 samples at 1,000 syncs/s | Share | Falls with redirects |
+|---|---|---|
+| HTTP requests | 14% | Hardly: 18% on node 11, which refused 899 uploads and took 143 into rounds |
+| Following and applying the ledger | 13% | No |
+| Blending and storing for other coordinators | 11% | Only the blends |
+| Checkpoints, once a second | 9% | No |
+| Its own rounds | 6% | Yes. 2 points are the construction of a `Sketcher` at a federation's first upload on a node |
+
+At 3,000 syncs/s offered, about 1,750 a second entered rounds. Nodes 0 and 3, which lost under 0.7 cores, each took 225 to 240 a second, with commit phases of 0.09 and 0.13 s. The target needs 200.
+The seven nodes that lost 2.6 cores or more took 28 to 106. On six of them the commit phase took 1.1 to 2.8 s, against a timeout of 2.5 s, and node 11 completed 2 commits of 18 rounds.
+Nodes 6, 11 and 13 applied 442 to 571 entries while most applied 660, and returned 1,313 of the 1,509 `outcome_unknown`. That is the tail of failures: cause 1, beyond the timeout.
+Read barriers fail on such a node for the same reason. The one generator that finished lost 139 of 14,946 syncs and 229 of 1,547 reads.
+
+Proposal: postpone checkpoints while the ledger lags, and redirect reads too.
+
+### 4. Waiting for a round is up to half of the median
+
+At 1,000 syncs/s a sync took 371 ms in the server, on average. A round's phases took 187 ms: 31 to prepare, 46 to store, 20 to blend and 90 to commit. A node started a round every 177 ms.
+The interval is half of the median `queue_delay_s`, which itself includes the wait for the round.
+
+### Not the limit, and not explained
+
+- The first run's collapse did not return. At 3,000 syncs/s all nodes together had 91 separate blends, 54 further blend requests and 6 late blends.
+- `rate_limited` (193 reads) is the workload: its most popular client reads many times at once.
+- In seconds 8 and 9 every node had slow syncs: 561 of the 1,655 syncs above 1 s. The data do not show why.
+- The profiled nodes were among the slowest, so the profiler may have contributed. Nodes 4, 8 and 13 had none, and were as late as nodes 1 and 6.
