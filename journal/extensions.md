@@ -56,12 +56,23 @@ Earlier uploads pull the new part toward its initial values, so the first client
 
 ## Under faults
 
-`python -m faults run DIRECTORY --no-isolate --only kill --only pause --only wipe --extension-count N`, under the default rule. No run had disk or network faults.
+`python -m faults run DIRECTORY --no-isolate --only kill --only pause --only wipe --extension-count N`, under the default rule, without disk or network faults.
 
 | Nodes | Encoding | `--extension-count` | Faults | Syncs | Violations | Late syncs |
 |---|---|---|---|---|---|---|
 | 5 | `int8` | 6 | 12 | 1,729 | 0 | 0 |
 | 7 | `float32` | 4 | 18 | 851 | 0 | 0 |
+
+With those faults, in `int8`:
+
+| Run | Faults | Syncs | Violations | Late syncs |
+|---|---|---|---|---|
+| The long suite's `extension`, beside tests and training on its 3 cores | 83 | 24,827 | 86, all `healthy_nodes` | 96 |
+| The same seed, without those | 83 | 19,656 | 0 | 10, all in faults without a quorum |
+| 9 nodes, `--only slice`, an extension every 30 s | 14 | 1,103 | 0 | 0 |
+
+The first run's violations are retryable errors from healthy nodes, in three intervals of under 30 s. None is a wrong answer. The first came while the leader and another node were paused, and no quorum answered for 2.5 s.
+Lack of CPU is the likely cause, but only the second run supports that.
 
 ## A restore from before an extension
 
