@@ -67,3 +67,19 @@ The interval is half of the median `queue_delay_s`, which itself includes the wa
 - `rate_limited` (193 reads) is the workload: its most popular client reads many times at once.
 - In seconds 8 and 9 every node had slow syncs: 561 of the 1,655 syncs above 1 s. The data do not show why.
 - The profiled nodes were among the slowest, so the profiler may have contributed. Nodes 4, 8 and 13 had none, and were as late as nodes 1 and 6.
+
+## What limits a lost slice
+
+With the three holders of a slice killed at 800 syncs/s, the burst was unfinished after 100 s. Only the metrics and profiles of 16 s after the fault remain, so they cannot exclude a later livelock.
+
+- Rounds did not stop: 421 rounds took 7,295 uploads. The one federation can have six separate blends on a node, so the limit of 32 did not apply.
+- Models did: 7,022 uploads got `model_pending`, 68 reads succeeded, and 7,148 were refused as `overloaded`. The nodes declined 31,800 handshakes.
+- Each node started only 3 to 12 separate blends, and they were late. With its six in progress, a federation's uploads are only stored.
+- The nodes decoded 23,040 uploads, for 24,000 clients. So the prefetch had probably not finished, and this interval says little about the steady state.
+
+The likely limit is the slowest stand-in. Every blend needs a part from each of the 12 nodes, and every part needs the decodes of all 12.
+A part has no hedge: it moves to another node only when its request fails, or after more than 8 s. `list_stand_ins` does not omit slow nodes.
+Nodes 6 and 11 had lost 4.9 cores each, and their event loops ran 0.64 and 0.51 s late. They decoded 1,330 and 1,200 uploads, against 1,810 to 2,340 on the others.
+Both had lost their quorum by the second scrape. Each change of the serving nodes moves that node's parts, and makes every prefetcher scan again from the first upload.
+
+Proposal, not built: omit a node from the stand-ins while its event loop is late, with hysteresis. A local test should throttle two of the remaining nodes.
