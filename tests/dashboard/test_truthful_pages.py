@@ -83,7 +83,8 @@ def test_unfinished_handover_is_an_alert_on_every_page_and_a_suspension_is_no_re
     admin.change_phase("handed", status.create_change("moved", location, is_pending=True))
     open_dashboard(page, cluster, "#/halted")
     expect(page.locator("#alerts .bad")).to_contain_text("handed was handed over, and may be served nowhere")
-    expect(page.locator("#alerts .warning")).to_contain_text("halted is suspended")
+    # A slow archive adds a warning of its own.
+    expect(page.locator("#alerts .warning", has_text="halted is suspended")).to_have_count(1)
 
 
 def test_tab_in_which_a_wrong_token_is_entered_shows_the_message(page, cluster):
