@@ -1,6 +1,7 @@
 import sqlite3
 import tracemalloc
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -74,6 +75,18 @@ async def test_snapshot_brings_an_empty_or_lagging_replica_up_to_date(tmp_path, 
     assert read_history(receiver) == read_history(sender)
     last_id = sender.state.cluster.last_upload_id
     assert await list_retained_ids(receiver) == await list_retained_ids(sender) == [last_id - 1, last_id]
+
+
+async def test_failed_load_of_an_installed_snapshot_is_fatal_and_a_restart_has_its_state(tmp_path):
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    add_syncs(LedgerDriver(3, sender.machine), [1, 2])
+    await sender.write_checkpoint()
+    sender.database.export_snapshot(tmp_path / "snapshot")
+    receiver.database.load_state = Mock(side_effect=OSError("too many open files"))
+    with pytest.raises(ConfigurationError, match="cannot load the installed snapshot"):
+        await receiver.install_snapshot(tmp_path / "snapshot")
+    receiver.database.close()
+    assert open_replica(tmp_path / "receiver").state == sender.state
 
 
 async def test_history_expires_but_every_remaining_lineage_is_complete(tmp_path):

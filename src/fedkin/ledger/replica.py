@@ -27,7 +27,7 @@ from fedkin.ledger.outcomes import Changes
 from fedkin.ledger.state import Client, LedgerState, Model, Upload
 from fedkin.ledger.state_machine import StateMachine
 from fedkin.protocol.admin import ALL_UPLOADS, Shard
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 MAX_UNSYNCED_UPLOADS = 200_000
 _PAGE_SIZE = 1024
@@ -142,11 +142,17 @@ class Replica:
         self.check_history_complete()
 
     async def install_snapshot(self, path: Path) -> None:
-        """Adopt a peer's snapshot. The state must be synced."""
+        """Adopt a peer's snapshot. The state must be synced. `ConfigurationError` requires a restart."""
         async with self._lock_checkpoints():
             database, cluster = self.database, self.state.cluster
             await asyncio.to_thread(database.import_snapshot, path, cluster.position)
-            self._reset_state(await asyncio.to_thread(database.load_state), database.load_history_gap())
+            try:
+                self._reset_state(await asyncio.to_thread(database.load_state), database.load_history_gap())
+            except (OSError, sqlite3.DatabaseError) as error:
+                if database.damage:
+                    raise
+                # The state in memory is now older than the file, so no further checkpoint may be written.
+                raise ConfigurationError(f"cannot load the installed snapshot: {error}") from error
 
     async def install_history(
         self, listing: HistoryListing, directory: Path, *, is_partial: bool = False
