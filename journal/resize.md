@@ -72,6 +72,18 @@ It still needs that node up for one sync. In the first run a cached header hid t
 | Reasoning about old disks | After 3 to 7, the first three nodes are a minority, but a quorum of the old log. With old disks and old `node.toml` files they know no other node. They now exit when a later node connects to them |
 | Reading | The log was trimmed as soon as all members had a position, so a joining node with a large snapshot would have taken snapshots forever |
 
+An independent review found these, each with a test on a real cluster that failed first. Most come from one node index with two machines, of which a peer links to one.
+
+| Defect | Fix |
+|---|---|
+| A cancelled replacement erased its data at once. After one lost disk it had the last copy of acknowledged uploads | It waits for a quorum of other nodes without a backlog or a loss. Refusing the cancellation instead would race with the loss |
+| During a take-over, a node that restarted while another was down or wiped never served again. It was linked to the new machine, which is no witness in the old log and gave no digest | It links to both machines in turn until it has joined, and a machine without a member answers for its digest. Linking only to the old one would strand a node that has missed the seal |
+| If the replacement and one of three nodes failed, no node had a quorum of peers, so none suspended the resize, although the log had a quorum | Any serving node may suspend then |
+| A disk from the middle of a resize knows the target's generation, so both checks for old disks passed, and a former single node served from the sealed log | The target's `node.toml` on a kept machine requires the seal. A node whose log lacks a peer's seal after a read barrier exits |
+| With `etcd` as a symbolic link, deleting the old log stopped the node at every start | A link or a mount point is emptied |
+
+The reverse of the second defect remains: in `joining`, the new machine is no witness in the next log, so a wiped node of three cannot rejoin that log. The cluster serves, and the resize must be repeated.
+
 A node cannot rewrite its `node.toml`, which is read-only under systemd. It saves the members in its data directory instead, so the file matters only after the disk is lost.
 
 ## Results

@@ -98,3 +98,70 @@ def test_resize_is_suspended_without_its_target_and_survives_a_restart_of_all_no
         cluster.start_node(0, wait=False)
         wait_until(lambda: not cluster.is_node_running(0), "the node from before the resize exits", TIMEOUT_S)
         assert "copy the present node.toml" in cluster.get_log_tail(0)
+
+
+def test_disk_from_the_middle_of_a_resize_does_not_continue_the_sealed_log(tmp_path):
+    def restore_old_disk():
+        cluster.wipe_node(0)
+        shutil.copytree(tmp_path / "old/data", cluster.get_data_directory(0), dirs_exist_ok=True)
+
+    with LocalCluster(1, directory=tmp_path, node_command=LAUNCHER) as cluster:
+        fleet = Fleet(cluster)
+        fleet.sync_all()
+        with hold_step(cluster, "joining") as wait_for_conversion:
+            cluster.begin_resize(3)
+            wait_for_conversion()
+            cluster.stop_node(0)
+            shutil.copytree(tmp_path / "node-0", tmp_path / "old")
+            (tmp_path / "old/data/disk-marker.1").unlink()  # As in a snapshot of the whole machine.
+            cluster.start_node(0)
+        cluster.finish_resize()
+        fleet.sync_all()
+
+        restore_old_disk()
+        for index in (1, 2):
+            cluster.pause_node(index)
+        log_size = cluster.get_log_path(0).stat().st_size
+        cluster.start_node(0, wait=False)
+
+        def read_new_log():
+            return cluster.get_log_path(0).read_bytes()[log_size:]
+
+        wait_until(
+            lambda: b"log_trimmed" in read_new_log() or b"node_serving" in read_new_log(),
+            "node 0 waits for a snapshot or serves",
+            TIMEOUT_S,
+        )
+        assert b"node_serving" not in read_new_log()
+        for index in (1, 2):
+            cluster.resume_node(index)
+        cluster.wait_until_ready()
+        fleet.sync_all()
+        fleet.wait_until_all_nodes_hold_all()
+
+        restore_old_disk()
+        shutil.copy(tmp_path / "old/node.toml", tmp_path / "node-0")
+        for index in (1, 2):
+            cluster.pause_node(index)
+        cluster.start_node(0)
+        for index in (1, 2):
+            cluster.resume_node(index)
+        wait_until(lambda: not cluster.is_node_running(0), "the node with the old node.toml exits", TIMEOUT_S)
+        assert "copy the present node.toml" in cluster.get_log_tail(0)
+
+
+def test_directories_that_are_symbolic_links_are_emptied(tmp_path):
+    with LocalCluster(3, directory=tmp_path) as cluster:
+        fleet = Fleet(cluster)
+        fleet.sync_all()
+        disks = {(0, "etcd"): tmp_path / "etcd-disk", (2, "segments"): tmp_path / "segments-disk"}
+        for (index, name), disk in disks.items():
+            cluster.stop_node(index)
+            (path := cluster.get_data_directory(index) / name).rename(disk)
+            path.symlink_to(disk)
+            cluster.start_node(index)
+        cluster.resize(1, timeout_s=TIMEOUT_S)
+        wait_until(
+            lambda: not any(list(each.iterdir()) for each in disks.values()), "the disks are empty", TIMEOUT_S
+        )
+        fleet.sync_all()

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.generations import (
+    apply_configured_members,
     derive_config,
     is_member_of,
     list_linked_members,
@@ -28,7 +29,7 @@ from fedkin.ledger.log.interface import (
     NodeRemovedError,
 )
 from fedkin.ledger.placement.configuration import Configuration
-from fedkin.ledger.placement.durability import get_quorum_value
+from fedkin.ledger.placement.durability import get_quorum_size, get_quorum_value
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.rules.resize import is_acting
 from fedkin.ledger.state import ClusterState
@@ -38,6 +39,8 @@ from fedkin.protocol.messages import MAX_NODE_COUNT
 _MAX_SEAL_DELAY_S = 1.0
 """A node that applies no entry for this long, while a peer is in a later generation, takes a snapshot."""
 _RESTART_DELAY_S = 2.0
+_LINK_CHANGE_INTERVAL_S = 3.0
+"""Long enough to connect to a peer and to exchange the disk versions with it."""
 
 _logger = structlog.get_logger()
 
@@ -58,7 +61,8 @@ class LogChain:
         self._config, self._peers, self._replica = config, peers, replica
         self._logs: dict[int, Log] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._linked_step: tuple[int, int, int] | None = None
+        self._linked_step: tuple[int, int, int, bool] | None = None
+        self._links_superseded_machines = False
         self._start_id = 2**39 + secrets.randbits(39)
         self._is_snapshot_required = False
         self._opened_generation = self._oldest_stored_generation = 0
@@ -66,8 +70,14 @@ class LogChain:
 
     @property
     def has_configuration(self) -> bool:
-        """False while the state is older than node.toml, as on the empty disk of an added node."""
-        return self._cluster.last_generation >= self._config.generation
+        """False while the state is older than node.toml, as on the empty disk of an added node.
+
+        A machine of an earlier generation gets that node.toml only after the seal, so its state needs it too.
+        """
+        config, cluster = self._config, self._cluster
+        if config.member.first_generation < config.generation:
+            return cluster.configuration.generation >= config.generation
+        return cluster.last_generation >= config.generation
 
     @property
     def is_removed(self) -> bool:
@@ -114,22 +124,32 @@ class LogChain:
 
     async def wait_until_unneeded(self) -> None:
         """Return once this node is removed, and the remaining ones need neither its log nor its data."""
+        is_postponed = False
         while True:
             cluster = self._cluster
             if self.is_removed:
                 oldest_generation = max(status.oldest_generation for status in self.list_peer_statuses())
                 if oldest_generation >= cluster.configuration.generation:
-                    return
+                    if not self._may_have_last_copies():
+                        return
+                    if not is_postponed:
+                        is_postponed = True
+                        _logger.info("erasure_postponed", until="a quorum of other nodes has all uploads")
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def update_peers(self) -> None:
         """Call it after each change of the state."""
         cluster = self._cluster
         step_position = cluster.resize.step_position if cluster.resize else 0
-        step = cluster.configuration.generation, cluster.last_generation, step_position
+        links_superseded = self._links_superseded_machines
+        step = cluster.configuration.generation, cluster.last_generation, step_position, links_superseded
         if step != self._linked_step and self.has_configuration:
             self._linked_step = step
-            self._peers.set_members(list_linked_members(self._config, cluster), cluster.node_count)
+            members = list_linked_members(self._config, cluster)
+            if links_superseded:
+                source = apply_configured_members(self._config, cluster.configuration)
+                members[: source.node_count] = source.members
+            self._peers.set_members(members, cluster.node_count)
 
     def list_peer_statuses(self) -> list[PeerStatus]:
         return list(filter(None, map(self._peers.get_status, range(MAX_NODE_COUNT))))
@@ -137,6 +157,7 @@ class LogChain:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._detect_missed_seal())
+            tasks.create_task(self._alternate_links())
             while True:
                 await self._sync_generations()
                 for configuration in self._list_usable_configurations():
@@ -221,6 +242,22 @@ class LogChain:
             await asyncio.sleep(RETRY_DELAY_S)
         raise NodeRemovedError(f"a resize has removed node {self._config.node_index}")
 
+    def _may_have_last_copies(self) -> bool:
+        """A cancelled replacement has counted as a holder, without a conversion that copies its uploads."""
+        config, cluster = self._config, self._cluster
+        if (
+            config.node_index >= cluster.node_count
+            or config.member.first_generation <= cluster.configuration.generation
+        ):
+            return False
+        complete_count = sum(
+            index != config.node_index
+            and status.applied_position >= cluster.position
+            and not (status.repair_backlog or status.lost_upload_count)
+            for index, status in self._peers.get_serving_nodes().items()
+        )
+        return complete_count < get_quorum_size(cluster.node_count)
+
     def _has_log(self) -> bool:
         return self.has_configuration and self._cluster.configuration.generation in self._logs
 
@@ -289,6 +326,26 @@ class LogChain:
             await asyncio.to_thread(remove_unused_logs, self._config, status.last_generation, used)
             self._oldest_stored_generation = used[0]
 
+    async def _alternate_links(self) -> None:
+        """Link to both machines of a replaced node in turn, until this node's member has joined its log.
+
+        Only the superseded one is a witness in that log, and only the new one remains after a missed seal.
+        """
+        while True:
+            await _wait_until(self._is_joining_in_takeover, HEARTBEAT_INTERVAL_S)
+            for links_superseded in (True, False):
+                self._links_superseded_machines = links_superseded
+                self.update_peers()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_LINK_CHANGE_INTERVAL_S):
+                        await _wait_until(lambda: not self._is_joining_in_takeover())
+
+    def _is_joining_in_takeover(self) -> bool:
+        resize = self._cluster.resize
+        if not (resize and resize.step == "converting" and resize.replaced_nodes and self.membership):
+            return False
+        return not (self._has_log() or self._is_behind())
+
     async def _detect_missed_seal(self) -> None:
         while True:
             position, was_behind = self._cluster.position, self._is_behind()
@@ -329,6 +386,6 @@ class LogChain:
         await membership.run()
 
 
-async def _wait_until(condition: Callable[[], bool]) -> None:
+async def _wait_until(condition: Callable[[], bool], interval_s: float = RETRY_DELAY_S) -> None:
     while not condition():
-        await asyncio.sleep(RETRY_DELAY_S)
+        await asyncio.sleep(interval_s)

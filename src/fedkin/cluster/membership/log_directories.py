@@ -4,6 +4,7 @@ import secrets
 import shutil
 from collections.abc import Collection
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -81,8 +82,19 @@ def _erase_data(config: NodeConfig) -> None:
     """The directory may also hold the operator's files."""
     for path in config.data_path.iterdir():
         if path.name.startswith(_ERASED_PREFIXES) and path.suffix != ".toml":
-            shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
+            _remove_directory(path) if path.is_dir() else path.unlink(missing_ok=True)
     sync_directory(config.data_path)
+
+
+def _remove_directory(directory: Path) -> None:
+    """A symbolic link or a mount point is only emptied."""
+    if not (directory.is_symlink() or directory.is_mount()):
+        shutil.rmtree(directory)
+        return
+    for path in directory.iterdir():
+        if path.name != "lost+found":
+            _remove_directory(path) if path.is_dir() else path.unlink(missing_ok=True)
+    sync_directory(directory)
 
 
 def create_founder(config: NodeConfig) -> str:
@@ -110,5 +122,5 @@ def remove_unused_logs(config: NodeConfig, last_generation: int, used_generation
     for path in config.data_path.glob("etcd*"):
         number = "0" if path.name == "etcd" else path.name.removeprefix("etcd-")
         if number.isdecimal() and int(number) <= last_generation and int(number) not in used_generations:
-            shutil.rmtree(path)
+            _remove_directory(path)
             sync_directory(config.data_path)

@@ -11,7 +11,7 @@ import structlog
 from fedkin.cluster.generations import derive_config, is_member_of
 from fedkin.cluster.membership.log_chain import LogChain
 from fedkin.cluster.membership.log_directories import create_founder
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.placement.configuration import Configuration, Resize
 from fedkin.ledger.records import ConvertedRecord, FounderRecord, ResizeStepRecord, StandbyRecord
@@ -20,7 +20,7 @@ from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.conversion import Conversion
 from fedkin.server.holder.copier import LOST_RETRY_INTERVAL_S
-from fedkin.server.resize.planner import plan_step
+from fedkin.server.resize.planner import ABSENCE_TIMEOUT_S, plan_step
 from fedkin.server.state.context import NodeContext
 
 _RETRY_DELAY_S = 1.0
@@ -74,31 +74,49 @@ class ResizeDriver:
     async def verify_generation(self) -> None:
         """Old disks with old node.toml files can be a quorum of an earlier generation, whose log has ended.
 
-        Raises `ConfigurationError` if a node of a later one has connected, or `UnavailableError`.
+        Raises `ConfigurationError` if this log lacks a peer's resize or seal, or `UnavailableError`.
         """
         context = self._context
-        generation, node_index = context.peers.get_newest_peer()
-        if generation > context.state.cluster.last_generation:
+        connected_peer = context.peers.get_newest_peer()
+        sealed_peer = max((status.generation, index) for index, status in self._get_statuses().items())
+
+        def find_later_peer() -> tuple[int, int] | None:
+            if connected_peer[0] > context.state.cluster.last_generation:
+                return connected_peer
+            return sealed_peer if sealed_peer[0] > context.state.cluster.configuration.generation else None
+
+        if find_later_peer():
             await context.ledger.wait_until_current()
-            if generation > context.state.cluster.last_generation:
+            if later_peer := find_later_peer():
+                generation, node_index = later_peer
                 raise ConfigurationError(
                     f"node {node_index} belongs to generation {generation}, but this node's data and "
                     "node.toml are older: copy the present node.toml to this machine. To restore the "
                     "cluster from older copies, stop the nodes that were added since"
                 )
 
+    def _get_statuses(self) -> dict[int, PeerStatus]:
+        peers = self._context.peers
+        return {index: status for index in range(MAX_NODE_COUNT) if (status := peers.get_status(index))}
+
     def _get_step_id(self) -> tuple[str, int] | None:
         resize = self._context.state.cluster.resize
         return (resize.step, resize.step_position) if resize else None
 
     async def _advance_resize(self, step_started_at: float) -> None:
-        """The first node with a quorum does it. A second one at the same time does no harm."""
-        context, peers = self._context, self._context.peers
-        statuses = {index: status for index in range(MAX_NODE_COUNT) if (status := peers.get_status(index))}
+        """The first node with a quorum does it. A second one at the same time does no harm.
+
+        If no node has one, any may suspend: the log has the vote of a superseded machine, which serves again.
+        """
+        context, statuses = self._context, self._get_statuses()
         waited_s = self._measure_wait_s(statuses, step_started_at)
-        if next((index for index in statuses if statuses[index].has_quorum), None) != peers.node_index:
+        first_node = next((index for index in statuses if statuses[index].has_quorum), None)
+        may_suspend = first_node is None and context.is_serving and context.is_member
+        may_suspend = may_suspend and waited_s >= ABSENCE_TIMEOUT_S
+        if first_node != context.peers.node_index and not may_suspend:
             return
-        if record := plan_step(context.state.cluster, statuses, waited_s):
+        record = plan_step(context.state.cluster, statuses, waited_s)
+        if record and (record.action == "suspend" or not may_suspend):
             with suppress(UnavailableError, OutcomeUnknownError):
                 if (await context.ledger.commit(record)).verdict is Verdict.APPLIED:
                     _logger.info("resize_advanced", generation=record.generation, action=record.action)
