@@ -1,6 +1,7 @@
 """`fedkin cluster resize`, with nodes that the operator starts."""
 
 import contextlib
+import secrets
 import socket
 import subprocess
 import sys
@@ -11,7 +12,7 @@ from click.testing import CliRunner
 from faults.resize import LAUNCHER
 from fedkin.cli import main
 from fedkin.cluster.config import load_config
-from fedkin.cluster.local.node_process import NodeProcess, reserve_port
+from fedkin.cluster.local.node_process import NodeProcess
 from fedkin.cluster.resize_targets import SECOND_ETCD_PORT_OFFSET
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -27,12 +28,15 @@ def resources():
 
 
 def reserve_first_port(resources, node_count):
-    """Reserve the six ports of each node, if nodes have consecutive ports."""
+    """Reserve the six ports of each node, if nodes have consecutive ports.
+
+    They are above Linux's ephemeral ports, of which a busy machine has no free sequence.
+    """
     while True:
-        with contextlib.ExitStack() as stack, contextlib.suppress(OSError, OverflowError):
-            port = stack.enter_context(reserve_port()).getsockname()[1]
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            port = 61000 + secrets.randbelow(4000)
             offsets = range(4 * node_count)
-            for offset in [*offsets[1:], *(SECOND_ETCD_PORT_OFFSET + each for each in offsets)]:
+            for offset in [*offsets, *(SECOND_ETCD_PORT_OFFSET + each for each in offsets)]:
                 reservation = stack.enter_context(socket.socket())
                 reservation.bind(("127.0.0.1", port + offset))
                 reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
