@@ -77,7 +77,7 @@ An independent review found these, each with a test on a real cluster that faile
 | Defect | Fix |
 |---|---|
 | A cancelled replacement erased its data at once. After one lost disk it had the last copy of acknowledged uploads | It waits for a quorum of other nodes without a backlog or a loss. Refusing the cancellation instead would race with the loss |
-| During a take-over, a node that restarted while another was down or wiped never served again. It was linked to the new machine, which is no witness in the old log and gave no digest | It links to both machines in turn until it has joined, and a machine without a member answers for its digest. Linking only to the old one would strand a node that has missed the seal |
+| During a take-over, a node that restarted while another was down or wiped never served again. It was linked to the new machine, which is no witness in the old log | It links to both machines in turn until it has joined. Linking only to the old one would strand a node that has missed the seal. The new machine confirms no digest either, but the next fix ends that wait after 10 s |
 | If the replacement and one of three nodes failed, no node had a quorum of peers, so none suspended the resize, although the log had a quorum | Any serving node may suspend then |
 | A disk from the middle of a resize knows the target's generation, so both checks for old disks passed, and a former single node served from the sealed log | The target's `node.toml` on a kept machine requires the seal. A node whose log lacks a peer's seal after a read barrier exits |
 | With `etcd` as a symbolic link, deleting the old log stopped the node at every start | A link or a mount point is emptied |

@@ -155,9 +155,7 @@ class ReplicaCheck:
     async def _handle_request(
         self, request: GetDigest, buffers: Sequence[object]
     ) -> tuple[DigestReply, Sequence[bytes]]:
-        # A replacement has no member in the current log either, and may be the only peer that can confirm.
-        history_ids = {request.history_id, self.get_history_id()} - {None}
-        if not (ledger := self._ledger) or len(history_ids) > 1:
+        if not (ledger := self._ledger) or request.history_id not in (None, self.get_history_id()):
             return DigestReply(None), ()
         if ledger.is_restoring:
             return DigestReply(None, has_ledger=self._replica.state.cluster.position > 0), ()
