@@ -78,6 +78,18 @@ looked older than the chain.
 I expected the deletion of the inference to pay for the archive. The client and its commands shrank by only about 550 lines, since the reader of old logs
 takes 240 and the saved states 260, and the stores and the nodes' side add more than that.
 
+## Removals without an archive
+
+Deleting the change log also deleted the `credential_time_ms` precondition of `restore --replace` and `federation delete`, and its test ran only with an archive from then on.
+Without one, a revocation between the save of the state and the removal was undone by `resume --trust-credentials`. So was any revocation that a suspended federation had not saved.
+
+| Fix | Result |
+|---|---|
+| Carry the removed federation's credentials over in the ledger | Not built: it needs new state in snapshots and checkpoints, and does not help a restore in another cluster |
+| Save first, also while suspended, and let the ledger reject the removal after a later change | Chosen: the deletion record already has the field. A refused deletion clears its mark in the saved state, which would otherwise read as a rollback |
+
+My first version saved a suspended federation like a serving one. A copy of old disks then overwrote the saved move or deletion, which three rollback tests caught. It now adds only its credentials.
+
 ## The stores
 
 obstore's local store does not sync, so the directory store is our own: write, sync, link, sync the directory. It syncs the directory even if the object

@@ -130,6 +130,48 @@ def test_deletion_needs_undelete(circumstance, first, name, path):
     assert "--undelete" in resume_federation(first, name, "--trust-credentials", exit_code=1)
 
 
+def remove_federation(admin, operation, name, path):
+    if operation == "replace":
+        transfer.restore_federation(admin, path, replaces=True)
+    else:
+        admin.delete_federation(name, confirm=name)
+
+
+def revoke_without_saving(cluster, name, client_id):
+    with AdminClient(cluster.endpoints, cluster.admin_token) as other:
+        other.revoke_client(name, client_id)
+
+
+@pytest.mark.parametrize(("operation", "trigger"), [("replace", b"/import?"), ("delete", b"?confirm=")])
+def test_concurrent_revocation_fails_the_removal_and_its_repetition_keeps_it(
+    operation, trigger, first, name, path
+):
+    history_id = first.admin.get_phase(name).history_id
+    with (
+        StallingAdmin(first, trigger, lambda: revoke_without_saving(first, name, "a")) as admin,
+        pytest.raises(ConflictError, match="credentials have changed meanwhile: repeat the command"),
+    ):
+        remove_federation(admin, operation, name, path)
+    status = first.admin.get_phase(name)
+    assert (status.phase, status.history_id) == ("active", history_id)
+    get_status(first)  # It fails if the saved state has the refused deletion.
+    remove_federation(first.admin, operation, name, path)
+    transfer.restore_federation(first.admin, path)
+    resume_federation(first, name, "--trust-credentials", *["--undelete"] * (operation == "delete"))
+    assert first.admin.find_client(name, "a").token_hash is None
+
+
+@pytest.mark.parametrize("operation", ["replace", "delete"])
+def test_removal_of_a_suspended_federation_keeps_its_revocations(operation, first, name, path):
+    revoke_without_saving(first, name, "a")
+    suspend_federation(first, name)
+    first.admin.revoke_client(name, "b")
+    remove_federation(first.admin, operation, name, path)
+    transfer.restore_federation(first.admin, path)
+    resume_federation(first, name, "--trust-credentials", *["--undelete"] * (operation == "delete"))
+    assert [each.client_id for each in first.admin.list_clients(name) if each.token_hash] == ["c"]
+
+
 def test_status_during_a_replacement_reports_no_rollback(first, name, path):
     first.admin.revoke_client(name, "a")
     with StallingAdmin(

@@ -23,6 +23,7 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
+    ConflictError,
     InvalidRequestError,
     NotFoundError,
 )
@@ -117,18 +118,26 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
-        status = self.find_phase(name)
+        status, is_end_saved = self.find_phase(name), False
         if status and status.history_id:
+            time_ms = self.local_files.save_before_removal(name, status) if confirm == name else None
             path = add_query(
-                get_path(name), confirm=confirm, history_id=status.history_id, generation=status.generation
+                get_path(name),
+                confirm=confirm,
+                history_id=status.history_id,
+                generation=status.generation,
+                credential_time_ms=time_ms,
             )
-            if confirm == name and status.has_served and status.archive_state == "none":
-                self.local_files.save_federation(name)
-                self.local_files.save_end(name, "deleted")  # First, so that no interruption loses it.
+            if time_ms is not None:  # First, so that no interruption loses it.
+                is_end_saved = self.local_files.save_end(name, "deleted")
         else:  # The request only confirms a deletion, so it names a history that no federation has.
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         try:
             self._fetch_response(Request("DELETE", path))
+        except ConflictError:
+            if status and is_end_saved:
+                self.local_files.clear_deletion(name, status.history_id)
+            raise
         except NotFoundError:
             if not self.local_files.save_end(name, "deleted"):  # Otherwise a rollback has removed it.
                 raise

@@ -26,30 +26,45 @@ class LocalFiles:
         self._states = SavedStates(admin_path.with_suffix(saved_states.SUFFIX)) if admin_path else None
         self._log_path = admin_path.with_suffix(legacy_logs.SUFFIX) if admin_path else None
 
-    def save_federation(self, name: str, *, overwrites: bool = False) -> str | None:
+    def save_federation(
+        self, name: str, *, overwrites: bool = False, includes_suspended: bool = False
+    ) -> str | None:
         """Save a serving federation's state. Return the evidence of a rollback, unless it `overwrites`."""
         if not self._states or not (status := self._admin.find_phase(name)):
             return None
         history_id = status.history_id
         saved = None if overwrites else self._states.load_state(name, status.origin_id, history_id)
-        if not _needs_saving(status):
+        if not _needs_saving(status, includes_suspended):
             if not saved and status.phase == "active" and status.archive_state != "rehearsal":
                 # The archive has the credentials. `list_lost_federations` needs only the name.
                 self._states.save_state(SavedState.from_clients(0, name, status, []))
             return None
         time_s, clients, status = time.time(), self._admin.list_clients(name), self._admin.get_phase(name)
-        if status.history_id != history_id or not _needs_saving(status):
+        if status.history_id != history_id or not _needs_saving(status, includes_suspended):
             return None  # A concurrent restore or move has ended that history.
         cause = saved.find_rollback(status, clients) if saved else None
+        is_suspended = status.phase == "suspended"
 
         def merge_states(new: SavedState, old: SavedState) -> SavedState:
             """After a rollback, or a concurrent command's write, the file's state may be the later one."""
             if overwrites:
                 return new
-            return old.add_credentials(new) if cause or old != saved else new.add_credentials(old)
+            # A suspended federation may be an outdated copy, which must not clear the file's `end`.
+            keeps_old = cause or old != saved or is_suspended
+            return old.add_credentials(new) if keeps_old else new.add_credentials(old)
 
         self._states.save_state(SavedState.from_clients(time_s, name, status, clients), merge_states)
         return cause
+
+    def save_before_removal(self, name: str, status: PhaseStatus) -> int | None:
+        """Save a federation that is about to be deleted or replaced, unless the cluster has an archive.
+
+        Return the `credential_time_ms` that the removal must name, so that a later change rejects it.
+        """
+        if not (status.has_served and status.archive_state == "none"):
+            return None
+        self.save_federation(name, includes_suspended=True)
+        return status.credential_time_ms
 
     def check_federation(self, name: str) -> None:
         """Like `save_federation`, but raises `RolledBackError`."""
@@ -73,6 +88,13 @@ class LocalFiles:
         for state in states:
             self._states.save_state(replace(state, end=end), SavedState.add_credentials)
         return True
+
+    def clear_deletion(self, name: str, history_id: str) -> None:
+        """Undo `save_end` after a refused deletion, if the cluster still has `history_id`."""
+        if self._states and (status := self._admin.find_phase(name)) and status.history_id == history_id:
+            state = self._states.load_state(name, status.origin_id, history_id)
+            if state and state.end == "deleted":
+                self._states.save_state(replace(state, end=None), SavedState.add_credentials)
 
     def list_lost_federations(self, present_names: Collection[str]) -> list[str]:
         """Return those that have served in this cluster, which has no record of them."""
@@ -120,6 +142,7 @@ def copy_local_files(old_admin_path: Path, new_admin_path: Path) -> None:
             write_atomically(target, source.read_bytes(), 0o600)
 
 
-def _needs_saving(status: PhaseStatus) -> bool:
+def _needs_saving(status: PhaseStatus, includes_suspended: bool = False) -> bool:
     """A suspended federation may yet become a rehearsal."""
-    return status.phase in ("active", "paused") and status.archive_state in ("none", None)
+    is_selected = status.has_served if includes_suspended else status.phase in ("active", "paused")
+    return is_selected and status.archive_state in ("none", None)

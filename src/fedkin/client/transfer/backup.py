@@ -100,7 +100,7 @@ def restore_federation(
     definition, name = checker.definition, checker.definition.name
     for receipt in checker.lost_receipts:
         on_progress(describe_lost_upload(receipt))
-    status, replaced_id = admin.find_phase(name), ""
+    status, replaced_id, credential_time_ms = admin.find_phase(name), "", None
     # An import has generation 0, and the suspension that ends it 1. From then on the federation can serve.
     if status and status.source_id == definition.source_id and (status.generation <= 1 or status.backfill):
         if status.phase == "suspended" or (status.backfill and status.phase != "importing"):
@@ -113,8 +113,8 @@ def restore_federation(
                 f"federation {name!r} before it refuses {path}"
             )
         replaced_id = status.history_id
-        admin.local_files.save_federation(name)
-    importer = ImportStream(admin, definition, replaced_id)
+        credential_time_ms = admin.local_files.save_before_removal(name, status)
+    importer = ImportStream(admin, definition, replaced_id, credential_time_ms)
 
     def mark_missing_as_lost(frame: Frame) -> Frame:
         if isinstance(frame, UploadBatch):

@@ -113,12 +113,18 @@ class ExportStream:
 
 class ImportStream:
     def __init__(
-        self, admin: AdminClient, definition: ExportDefinition, replaced_history_id: str = ""
+        self,
+        admin: AdminClient,
+        definition: ExportDefinition,
+        replaced_history_id: str = "",
+        credential_time_ms: int | None = None,
     ) -> None:
         self._admin = admin
         self._name = definition.name
         self._backfill = BackfillStream(admin, definition.name, definition.source_id)
-        route = add_query("import", replaces=replaced_history_id or None)
+        route = add_query(
+            "import", replaces=replaced_history_id or None, credential_time_ms=credential_time_ms
+        )
         self.status = admin.send_transfer_message("PUT", self._name, route, definition, ImportStatus)
 
     def copy_changes(

@@ -127,7 +127,7 @@ class AdminRoutes:
         await self._node.admin.wait_until_current()
         await self._node.archive.check_deletion(name)
         await self._node.admin.delete_federation(
-            name, _get_change_precondition(request), _get_credential_time(request)
+            name, _get_change_precondition(request), get_credential_time(request)
         )
         _logger.info("federation_deleted", federation=name)
         return await self._finish_change(name)
@@ -359,7 +359,7 @@ def _get_change_precondition(request: Request) -> Precondition:
     return get_precondition(request, math.inf if is_named else time.monotonic() - request.get_age_s())
 
 
-def _get_credential_time(request: Request) -> int | None:
+def get_credential_time(request: Request) -> int | None:
     return request.get_integer("credential_time_ms") if "credential_time_ms" in request.parameters else None
 
 

@@ -23,7 +23,7 @@ from fedkin.protocol.transfer import (
     PhaseStatus,
     UploadBatch,
 )
-from fedkin.server.http.admin_routes import FEDERATION_PATH, get_precondition
+from fedkin.server.http.admin_routes import FEDERATION_PATH, get_credential_time, get_precondition
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
@@ -102,7 +102,14 @@ class TransferRoutes:
         payloads = await self._exporter.read_payloads(name, message.upload_ids)
         return request.admit_response(_create_response(payloads))
 
-    @route("PUT", FEDERATION_PATH + "/import", "admin", MSGPACK_TYPE, MSGPACK_TYPE, query=("replaces",))
+    @route(
+        "PUT",
+        FEDERATION_PATH + "/import",
+        "admin",
+        MSGPACK_TYPE,
+        MSGPACK_TYPE,
+        query=("replaces", "credential_time_ms"),
+    )
     async def start_import(self, request: Request) -> Response:
         """Create a federation for an import, or get the progress of the same import."""
         name = request.get_name("federation")
@@ -111,7 +118,9 @@ class TransferRoutes:
             raise InvalidRequestError(f"the export must have a source_id and the name {name!r}")
         replaced_history_id = request.parameters.get("replaces", "")
         return _create_response(
-            await self._importer.start_import(definition, replaced_history_id, get_precondition(request))
+            await self._importer.start_import(
+                definition, replaced_history_id, get_precondition(request), get_credential_time(request)
+            )
         )
 
     @route("DELETE", FEDERATION_PATH + "/import", "admin", bool, query=("source_id",))

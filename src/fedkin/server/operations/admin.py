@@ -107,6 +107,8 @@ class AdminService:
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
         if any(each.verdict is Verdict.ATTEMPT_EXPIRED for each in deletion_outcomes):
             raise UnavailableError(f"the replacement of federation {name!r} has expired, and changed nothing")
+        if any(each.verdict is Verdict.CREDENTIAL_CHANGED for each in deletion_outcomes):
+            raise _create_credential_conflict(name, "replaced")
         if outcome.verdict is Verdict.LIMIT_REACHED:
             raise _create_federation_limit_error()
         if name not in context.state.federations:
@@ -136,10 +138,7 @@ class AdminService:
                 f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
             )
             if credential_time_ms not in (None, federation.lifecycle.credential_time_ms):
-                raise ConflictError(
-                    f"federation {name!r} was not deleted, because its credentials have changed meanwhile: "
-                    "repeat the command"
-                )
+                raise _create_credential_conflict(name, "deleted")
             cluster = self._context.state.cluster
             if name in cluster.pending_moves and federation.table.upload_count >= MIN_BACKFILL_UPLOAD_COUNT:
                 raise ConflictError(
@@ -222,6 +221,13 @@ class AdminService:
 def create_deletion_record(federation: Federation) -> DeletionRecord:
     lifecycle = federation.lifecycle
     return DeletionRecord(federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key)
+
+
+def _create_credential_conflict(name: str, action: str) -> ConflictError:
+    return ConflictError(
+        f"federation {name!r} was not {action}, because its credentials have changed meanwhile: "
+        "repeat the command"
+    )
 
 
 def _create_federation_limit_error() -> InvalidRequestError:

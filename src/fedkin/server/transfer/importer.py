@@ -46,9 +46,16 @@ class Importer:
         self._context = node.context
 
     async def start_import(
-        self, definition: ExportDefinition, replaced_history_id: str, precondition: Precondition
+        self,
+        definition: ExportDefinition,
+        replaced_history_id: str,
+        precondition: Precondition,
+        credential_time_ms: int | None = None,
     ) -> ImportStatus:
-        """Create the federation in the phase `importing`, or return the progress of the same import."""
+        """Create the federation in the phase `importing`, or return the progress of the same import.
+
+        A replacement is a conflict if `credential_time_ms` is not that of the replaced federation.
+        """
         with reject_invalid():
             shapes = await asyncio.to_thread(check_export_definition, definition)
         await self._node.admin.wait_until_current()
@@ -56,7 +63,7 @@ class Importer:
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
         if old and (self._get_history_id(old) == replaced_history_id or _is_outdated(old, definition)):
-            deletions = [create_deletion_record(old)]
+            deletions = [replace(create_deletion_record(old), expected_credential_time_ms=credential_time_ms)]
         if old and deletions and (extended := _add_later_shapes(definition, old)):
             with reject_invalid():
                 shapes = await asyncio.to_thread(check_export_definition, definition := extended)
