@@ -7,19 +7,24 @@ from experiments.promise_check.history import SYNC_TARGET_S, Checker
 
 REQUEST_LINE = (
     r"(GET /servingz|(GET|PUT) /v1/federations/[\w-]+/clients/store-\d+"
-    r"(/uploads/\d+(\?return=model)?|/model(\?min_version=\d+)?|/initial-model)?) HTTP/1.1"
+    r"(/uploads/\d+(\?return=model|/partial)?|/model(\?min_version=\d+)?|/initial-model)?) HTTP/1.1"
 )
 HEADER_VALUES = {
     "host": r"[\w.:-]+",
     "authorization": "(Bearer TOKEN)?",
     "accept": r"\*/\*",
+    "content-encoding": "fedkin-difference",
     "content-length": r"\d+",
     "content-type": "application/octet-stream",
     "expect": "100-continue",
+    "fedkin-base": r"\d+-[0-9a-f]{64}",
     "fedkin-digest": "[0-9a-f]{64}",
     "fedkin-min-version": r"\d+",
+    "fedkin-prefix-digest": "[0-9a-f]{64}",
     "if-none-match": r'W/"\d+-[0-9a-f]{64}"',
     "prefer": "(failover|redirect|, )+",
+    "range": r"bytes=-\d+",
+    "upload-offset": r"\d+",
 }
 RETRYABLE_ERRORS = ("UploadRefusedError", "OutcomeUnknownError", "ModelPendingError", "UnavailableError")
 

@@ -6,6 +6,7 @@ Each client restarts after a few calls. The integer tensor `call_number` shows w
 import asyncio
 import contextvars
 import json
+import os
 import re
 import socket
 import ssl
@@ -15,11 +16,13 @@ import zlib
 from collections import defaultdict
 from urllib.parse import quote, urlsplit
 
+import blake3
 import numpy as np
 import safetensors.numpy
 import tomli_w
 
 import fedkin
+from experiments.promise_check.differences import decode_difference
 from experiments.promise_check.history import load_events
 from experiments.promise_check.record import Recorder, create_parser
 
@@ -36,7 +39,21 @@ def has_default_timeout(client):
     return int(client.rpartition("-")[2]) % 2 == 0
 
 
+def split_requests(stream):
+    while stream:
+        head, _, stream = stream.partition(b"\r\n\r\n")
+        line, *lines = head.decode("latin-1").split("\r\n")
+        headers = {name.lower(): value for name, _, value in (each.partition(": ") for each in lines)}
+        size = int(headers.get("content-length", 0))
+        body, stream = bytes(stream[:size]), stream[size:]
+        yield line, headers, body
+
+
 class LibraryRecorder(Recorder):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.bases_by_digest, self.bodies_by_path = {}, defaultdict(list)
+
     def create_parameters(self, client, call_number):
         generator = np.random.default_rng([zlib.crc32(client.encode()), call_number])
         noise = generator.standard_normal(self.uploads.initial.size, np.float32) / 10
@@ -56,23 +73,46 @@ class LibraryRecorder(Recorder):
             if name in ("socket.connect", "socket.sendto") and _is_library_task.get():
                 self.write_event({"kind": "connection", "end": time.time(), "address": arguments[1][:2]})
 
+        def copy_base(name, arguments):
+            """`os.open` has the mode None, so this hook does not recurse."""
+            if name == "open" and arguments[1] == "r" and str(arguments[0]).endswith("/base.bin"):
+                with open(os.open(arguments[0], os.O_RDONLY), "rb") as file:
+                    base = file.read()
+                self.bases_by_digest[blake3.blake3(base).hexdigest()] = base
+
         ssl.SSLObject.write = write_and_copy
+        sys.addaudithook(copy_base)
         sys.addaudithook(record_address)
         return streams
 
-    def record_requests(self, stream):
-        while stream:
-            head, _, stream = stream.partition(b"\r\n\r\n")
-            line, *lines = head.decode("latin-1").split("\r\n")
-            headers = {name.lower(): value for name, _, value in (each.partition(": ") for each in lines)}
-            size = int(headers.get("content-length", 0))
-            body, stream = bytes(stream[:size]), stream[size:]
-            client = "".join(re.findall(r"/clients/(store-\d+)", line))
-            headers["authorization"] = headers.get("authorization", "").replace(
-                self.get_token(client), "TOKEN"
-            )
-            event = {"kind": "request", "end": time.time(), "line": line, "headers": headers}
-            self.write_event(event | (self.describe_body(client, body) if 0 < size == len(body) else {}))
+    def record_request(self, line, headers, body):
+        client = "".join(re.findall(r"/clients/(store-\d+)", line))
+        headers["authorization"] = headers.get("authorization", "").replace(self.get_token(client), "TOKEN")
+        event = {"kind": "request", "end": time.time(), "line": line, "headers": headers}
+        try:
+            if plain_body := self.decode_body(line.split()[1], headers, body):
+                event |= self.describe_body(client, plain_body)
+        except ValueError as error:
+            event |= {"other_keys": [], "has_parameters": False, "message": str(error)}
+        self.write_event(event)
+
+    def decode_body(self, target, headers, body):
+        """Return the plain body, or None if `body` is empty or truncated. Raises `ValueError`."""
+        is_complete = 0 < len(body) == int(headers.get("content-length", 0))
+        earlier_bodies = self.bodies_by_path[target.partition("?")[0]]
+        if offset := int(headers.get("upload-offset", 0)):
+            prefixes = {blake3.blake3(each[:offset]).hexdigest(): each[:offset] for each in earlier_bodies}
+            if (digest := headers.get("fedkin-prefix-digest")) not in prefixes:
+                raise ValueError(f"no earlier body of {target} has a prefix with the digest {digest}")
+            body = prefixes[digest] + body
+        earlier_bodies.append(body)
+        if not is_complete:
+            return None
+        if "content-encoding" not in headers:
+            return body
+        if (digest := headers.get("fedkin-base", "").partition("-")[2]) not in self.bases_by_digest:
+            raise ValueError(f"the library has read no base with the digest {digest!r}")
+        return decode_difference(self.bases_by_digest[digest], body)
 
     def describe_body(self, client, body):
         tensors = safetensors.numpy.load(body)
@@ -134,8 +174,10 @@ class LibraryRecorder(Recorder):
         await asyncio.gather(
             *(self.run_client(name, directory, deadline) for name in names), self.poll_readiness(deadline)
         )
-        for stream in streams.values():
-            self.record_requests(stream)
+        requests = [request for stream in streams.values() for request in split_requests(stream)]
+        # A resumed body follows the one with its prefix, whichever connection is older.
+        for request in sorted(requests, key=lambda request: int(request[1].get("upload-offset", 0))):
+            self.record_request(*request)
 
     async def parse_response(self, kind, content):
         return {"call_number": int(safetensors.numpy.load(content)["call_number"][0])}

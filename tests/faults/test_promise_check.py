@@ -1,9 +1,14 @@
 """The independent checker in experiments/promise_check excuses no more than the promises do."""
 
+import numpy as np
 import pytest
 
 from experiments.promise_check.check import check_history
+from experiments.promise_check.differences import decode_difference
 from experiments.promise_check.history import Fault
+from fedkin.protocol.differences import Base, encode_difference
+from fedkin.protocol.int8 import create_schema
+from fedkin.protocol.schema import Schema, view_bytes
 
 NODES = ["node-0", "node-1", "node-2"]
 HEADER = {"kind": "header", "recorder": "http", "upload_retention_s": 100}
@@ -92,3 +97,24 @@ def test_only_a_federation_without_a_backup_may_be_refused_after_a_restore(clien
     ]
     restore = Fault("restore", 10, 10, 20, NODES, failed_nodes=NODES, has_quorum=False, backup_start_s=1)
     assert bool(check_history([HEADER, *POLLS, *events], [restore]).failures) != is_permitted
+
+
+@pytest.mark.parametrize("encoding", ["float32", "int8"])
+@pytest.mark.parametrize("scale", [0.0, 1e-6, 0.3, 1.0, 1e6])
+def test_recorder_decodes_the_differences_of_the_library(encoding, scale):
+    initial, base_values, values = np.random.default_rng(0).standard_normal((3, 1000), np.float32)
+
+    def encode_parameters(schema, values, call_number):
+        parameters = {"w": values, "call_number": np.array([call_number])}
+        return bytes(schema.encode(parameters, "store-0", 1))
+
+    declared = Schema.from_parameters({"w": initial, "call_number": np.array([0])})
+    schema = create_schema(encoding, declared, encode_parameters(declared, initial, 0))
+    base = encode_parameters(schema, base_values, 7)
+    payload = encode_parameters(schema, initial + scale * values, 2)
+    difference = encode_difference(Base(schema, 1, "", view_bytes(base)), schema.header, payload)
+    assert decode_difference(base, difference) == schema.header + payload
+    with pytest.raises(ValueError, match="Zstandard frame is invalid"):
+        decode_difference(base, difference + b"loss=0.3")
+    with pytest.raises(ValueError, match="decodes to the digest"):
+        decode_difference(encode_parameters(schema, base_values, 8), difference)
