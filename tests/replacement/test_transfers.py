@@ -91,3 +91,33 @@ def test_restore_repeats_later_partitions_and_can_discard_later_training(
         assert [each.partition for each in cluster.admin.list_clients(name)] == ["", "", "canary", "de"]
         fleet.run_rounds(1)
         assert list_contents(fleet.models) == list_contents(expected)
+
+
+@pytest.mark.parametrize("rollback_time", ["never", "before_backup", "after_backup"])
+def test_version_floor_refuses_no_upload_after_a_restore_from_an_older_backup(
+    cluster, name, tmp_path, rollback_time
+):
+    """Index 0 keeps its process, 1 only its state directory, and 2 neither. None reads its model first."""
+    fleet = Fleet(cluster, name, 3)
+    credentials = fleet.clients[1].credentials
+    fleet.clients[1] = Client(credentials, tmp_path / "kept")
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(1)
+    if rollback_time == "before_backup":
+        fleet.roll_back(to_round=round_id)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    if rollback_time == "after_backup":
+        fleet.roll_back(to_round=round_id)
+    fleet.run_rounds(3)
+    for _ in range(2):
+        run_command(
+            cluster, "federation", "restore", tmp_path / "backup", "--replace", input_text=f"{name}\n"
+        )
+        run_command(cluster, "federation", "resume", name, "--confirm", name)
+        for client in fleet.clients[1:]:
+            client.close()
+        fleet.clients[1] = Client(credentials, tmp_path / "kept")
+        fleet.clients[2] = Client(fleet.clients[2].credentials, tmp_path / f"empty-{fleet.models[2].version}")
+        for index, (client, model) in enumerate(zip(fleet.clients, fleet.models, strict=True)):
+            fleet.models[index] = client.sync(fleet.train(model))
+            assert fleet.models[index].version > model.version
