@@ -528,3 +528,35 @@ The test now copies the image first, as `test_power_loss.py` does, and detects t
 
 **The lists of permitted fields.** `Fedkin-Base-Version` is [no longer in them](rollback.md#refusing-replaced-training). `faults/proxy.py` also permits `Fedkin-Base`, `Range` and `shape`, which name only what the server has sent.
 It refuses differences with 415, so no fault run checks their content. Not run: 7 or more nodes, zones, large models, upgrades, extensions, access, site loss, and faults during a resize.
+
+## The storage limit and differences
+
+This follows up the failed `overload` stage and the void `transfers` stage above, at `315557d2`. Up to four clusters shared eight cores. No limit, timing, workload or seed of a stage was changed.
+
+| Run | Code | Result |
+|---|---|---|
+| `overload` | Unchanged | **Failed** as before: the noisy federation had no recent upload |
+| Its noisy clients alone, one node, no faults | Unchanged | Stalled after 2,457 uploads. The 2,048 stored ones were exactly 1,094 latest uploads and 954 superseded inputs of current models |
+| The same on three nodes | Fixed | Uploads continued, with pauses: 2,048 after 6 s, 2,379 after 30 s and 3,030 after 54 s |
+| `overload` | Fixed | No violation in 2,557 syncs and 20 faults, 2 late syncs. The noisy federation had only **one** recent upload |
+| `move`, 5 to 5 nodes | New recorder | Passed: 660,002 cases, 4,064 library bodies, one of them a difference |
+| `restore`, 5 nodes | New recorder | **Failed** in 1 of 618,270 cases (below). 2,700 library bodies, one of them a difference |
+
+**The stall was the product's.** Only an upload releases the inputs of a current model, and the limit refused every upload. That is the [deadlock of a full cluster](bugs/pinned-inputs-keep-cluster-full.md),
+whose fix watched the disks alone. The ledger's enforcement is not the cause, since each node already refused at the same count. Models with old inputs are now rebuilt for a federation at its limit too.
+The alternative was to leave the stall to the operator, as the manual did. The fix extends one exception of promise 10, a second version for an upload, from a full cluster to a full federation.
+One node rebuilds one model at a time, about 90 a second here, after 12 s with a quorum. Faults interrupt that, and a restart resets a node's count of recent uploads, so the stage can still fail.
+
+**The recorder failed on a difference.** Its error, invalid UTF-8 at index 1 of the header, matches the Zstandard magic number, and both new runs had a difference on loopback.
+It now decodes them from the specification, without fedkin's code, joins resumed bodies, and checks the result like a plain body. Declining needs a proxy, which this recorder lacks.
+The checker permits the documented headers and the route of [slow links](../docs/api.md#slow-links), which the library has sent since it has that feature. No run had a resumed body or an `int8` difference; a test covers the latter.
+
+**Delays of the server or the CPU count as a slow link.** One transfer of at least 24 KiB that takes 0.1 s or more, below 1.25 MB/s, suffices. An upload's time excludes twice the wait for `100 Continue`, and `Server-Timing`,
+which starts after the node has read the body. With 80 KB on loopback, a pause of 0.2 s of the nodes before they read it gave 324 KB/s, and one of the client after it sent it 412 KB/s.
+The next fast transfer of that size corrects the estimate. Differences below 24 KiB are not measured, so a client whose parameters hardly change keeps it. Differences are lossless, and this is not changed.
+
+**The failure in `restore`** was a 503 from a healthy node. The recorder repeated one erasure on two nodes, 7 ms apart, and the ledger rejected one record since its predecessor had changed. Its retries succeeded.
+Neither the server nor the check was changed.
+
+**`Fedkin-Min-Version` on every upload** (`eb686199`) refused no upload that must be accepted. A restore raises each version above any earlier one, and a floor of 0 matters only after a rollback, which the status then shows.
+A new test syncs after two restores of an old backup, with a rollback before it, after it or never, from a running client, a restarted one and an empty state directory.

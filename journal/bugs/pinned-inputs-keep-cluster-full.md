@@ -21,3 +21,6 @@ needs space too.
 **Cost.** In a full cluster a client can get a second version for one upload; the manual says so. The cluster fills again until it has more space.
 
 **Test.** `tests/server/test_full_cluster.py`.
+
+**The same at `max_storage_bytes`.** The release ran only for full disks, so a federation at its own limit stalled for good. It now runs for such a federation too, with the same cost
+([runs](../promise-check.md#the-storage-limit-and-differences)).

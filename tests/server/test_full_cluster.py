@@ -48,3 +48,33 @@ def test_full_cluster_accepts_a_sync_after_its_retention_is_lowered(node_count, 
         for client in clients:
             assert audit_model(admin, "f", client.client_id).problems == []
         wait_until(lambda: not audit_uploads(admin).failures, "all retained uploads are durable")
+
+
+def test_federation_at_its_storage_limit_accepts_a_sync_after_the_retention():
+    """The limit permits two uploads of each client but one, and a current model needs each of them."""
+    with LocalCluster(3) as cluster:
+        admin = cluster.admin
+        for name in ("limited", "other"):
+            cluster.create_federation(
+                name, create_parameters(size=PARAMETER_COUNT), weighting_rule="fedamp", upload_retention_s=1
+            )
+            clients = [RawClient.enroll(cluster, name) for _ in range(CLIENT_COUNT)]
+            for sequence, group in ((1, clients), (2, clients[:-1])):
+                for client in group:
+                    wait_until(
+                        lambda client=client, sequence=sequence: send_sync(client, sequence) == 200,
+                        "it syncs",
+                    )
+            if name == "limited":
+                limited_clients = clients
+        other_versions = [each.version for each in admin.list_clients("other")]
+        (usage,) = (each for each in admin.list_usage() if each.name == "limited")
+        assert usage.storage_bytes == usage.latest_bytes // CLIENT_COUNT * (2 * CLIENT_COUNT - 1)
+        admin.update_settings("limited", {"max_storage_bytes": usage.storage_bytes})
+        limited_clients[0].get_highest_sequence()  # The node has applied the limit.
+
+        wait_until(lambda: send_sync(limited_clients[0], 3) == 200, "a sync succeeds", 80)
+        assert admin.get_client_status("limited", limited_clients[-1].client_id).version == 2
+        for client in limited_clients:
+            assert audit_model(admin, "limited", client.client_id).problems == []
+        assert [each.version for each in admin.list_clients("other")] == other_versions

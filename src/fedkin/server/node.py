@@ -223,7 +223,7 @@ class Node:
                 tasks.create_task(self.storage.run())
                 tasks.create_task(self.usage.run())
                 tasks.create_task(mark_erased_inputs(context))
-                tasks.create_task(release_old_inputs(context, self.models.rebuild_model))
+                tasks.create_task(release_old_inputs(context, self.storage, self.models.rebuild_model))
                 tasks.create_task(RollbackDriver(context, self.coordinator, self.reader).run())
                 tasks.create_task(
                     collect_fragments(context, self._purge, lambda: self._old_segments.is_present)

@@ -1,6 +1,6 @@
-"""Frees a full cluster whose space is held by old inputs of current models.
+"""Frees a full cluster, or a federation at its `max_storage_bytes`, from old inputs of current models.
 
-Only a newer version releases those inputs, and a full cluster accepts no sync that would build one.
+Only a newer version releases those inputs, and no sync that would build one is accepted meanwhile.
 """
 
 import asyncio
@@ -17,26 +17,30 @@ from fedkin.ledger.state import Client
 from fedkin.protocol.errors import FedkinError
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
+from fedkin.server.state.storage_usage import StorageUsage
 
 _CHECK_INTERVAL_S = 1.0
 _FULL_CHECK_COUNT = 12
-"""The cluster must stay full for longer than a collection of garbage takes to begin."""
+"""A federation must stay full for longer than a collection of garbage takes to begin."""
 _CLIENTS_PER_STEP = 1024
 
 _logger = structlog.get_logger()
 
 
 async def release_old_inputs(
-    context: NodeContext, rebuild_model: Callable[[FederationRuntime, Client], Awaitable[None]]
+    context: NodeContext,
+    storage: StorageUsage,
+    rebuild_model: Callable[[FederationRuntime, Client], Awaitable[None]],
 ) -> None:
     """Rebuild each model that has a superseded input older than `upload_retention_s`."""
-    full_count = 0
+    full_counts: dict[str, int] = {}
     while True:
         await asyncio.sleep(_CHECK_INTERVAL_S)
-        full_count = (full_count + 1) % (_FULL_CHECK_COUNT + 1) if _should_release(context) else 0
-        if full_count < _FULL_CHECK_COUNT:
-            continue
-        for name, runtime in list(context.registry.runtimes.items()):
+        runtimes = _find_full_federations(context, storage)
+        full_counts = {name: (full_counts.get(name, 0) + 1) % (_FULL_CHECK_COUNT + 1) for name in runtimes}
+        for name, runtime in runtimes.items():
+            if full_counts[name] < _FULL_CHECK_COUNT or context.registry.runtimes.get(name) is not runtime:
+                continue
             if clients := await _list_clients_with_old_inputs(runtime):
                 _logger.warning("old_inputs_releasing", federation=name, model_count=len(clients))
             # An input is free only after all of its models are rebuilt, so new space does not end the pass.
@@ -48,13 +52,19 @@ async def release_old_inputs(
                         await rebuild_model(runtime, client)
 
 
-def _should_release(context: NodeContext) -> bool:
-    """Whether a lack of space refuses uploads, and this node is the first one that serves."""
+def _find_full_federations(context: NodeContext, storage: StorageUsage) -> dict[str, FederationRuntime]:
+    """Return those whose uploads a lack of space refuses, if this node is the first one that serves."""
     statuses = context.peers.get_serving_nodes()
-    free_count = sum(not status.is_short_of_space for status in statuses.values())
-    is_full = free_count < get_quorum_size(context.peers.node_count) <= len(statuses)
     indexes = (index for index, status in statuses.items() if status.has_quorum)
-    return is_full and min(indexes, default=None) == context.config.node_index
+    if min(indexes, default=None) != context.config.node_index:
+        return {}
+    free_count = sum(not status.is_short_of_space for status in statuses.values())
+    is_cluster_full = free_count < get_quorum_size(context.peers.node_count) <= len(statuses)
+    return {
+        name: runtime
+        for name, runtime in context.registry.runtimes.items()
+        if is_cluster_full or storage.is_at_storage_limit(runtime)
+    }
 
 
 async def _list_clients_with_old_inputs(runtime: FederationRuntime) -> list[tuple[Client, int]]:

@@ -56,6 +56,12 @@ class StorageUsage:
             return None
         return self._get_upload_count(federation) * runtime.schema.size_bytes
 
+    def is_at_storage_limit(self, runtime: FederationRuntime) -> bool:
+        """Whether the stored uploads alone leave no space for another within `max_storage_bytes`."""
+        if (max_bytes := runtime.federation.settings.max_storage_bytes) is None:
+            return False
+        return (self.get_storage_bytes(runtime) or 0) + runtime.schema.size_bytes > max_bytes
+
     def find_refusal(self, runtime: FederationRuntime) -> str | None:
         federation, settings = runtime.federation, runtime.federation.settings
         if not self._bytes_per_share and get_disk_usage(self._context.fragments.space) >= NEARLY_FULL_USAGE:
