@@ -531,7 +531,7 @@ It refuses differences with 415, so no fault run checks their content. Not run: 
 
 ## The storage limit and differences
 
-This follows up the failed `overload` stage and the void `transfers` stage above, at `315557d2`. Up to four clusters shared eight cores. No limit, timing, workload or seed of a stage was changed.
+This follows up the failed `overload` stage and the void `transfers` stage above, at `315557d2`. Up to four clusters shared eight cores. No limit, timing, workload or seed of a stage was changed. `site-loss` was not run.
 
 | Run | Code | Result |
 |---|---|---|
@@ -541,13 +541,15 @@ This follows up the failed `overload` stage and the void `transfers` stage above
 | `overload` | Fixed | No violation in 2,557 syncs and 20 faults, 2 late syncs. The noisy federation had only **one** recent upload |
 | `move`, 5 to 5 nodes | New recorder | Passed: 660,002 cases, 4,064 library bodies, one of them a difference |
 | `restore`, 5 nodes | New recorder | **Failed** in 1 of 618,270 cases (below). 2,700 library bodies, one of them a difference |
+| `overload`, repeated | Fixed | No violation in 2,475 syncs and 20 faults, 3 late syncs. The noisy federation had 141 recent uploads |
+| `restore`, repeated | Fixed | Passed: 691,228 cases, without a difference |
 
 **The stall was the product's.** Only an upload releases the inputs of a current model, and the limit refused every upload. That is the [deadlock of a full cluster](bugs/pinned-inputs-keep-cluster-full.md),
 whose fix watched the disks alone. The ledger's enforcement is not the cause, since each node already refused at the same count. Models with old inputs are now rebuilt for a federation at its limit too.
 The alternative was to leave the stall to the operator, as the manual did. The fix extends one exception of promise 10, a second version for an upload, from a full cluster to a full federation.
 One node rebuilds one model at a time, about 90 a second here, after 12 s with a quorum. Faults interrupt that, and a restart resets a node's count of recent uploads, so the stage can still fail.
 
-**The recorder failed on a difference.** Its error, invalid UTF-8 at index 1 of the header, matches the Zstandard magic number, and both new runs had a difference on loopback.
+**The recorder failed on a difference.** Its error, invalid UTF-8 at index 1 of the header, matches the Zstandard magic number, and two of the three new runs had a difference on loopback.
 It now decodes them from the specification, without fedkin's code, joins resumed bodies, and checks the result like a plain body. Declining needs a proxy, which this recorder lacks.
 The checker permits the documented headers and the route of [slow links](../docs/api.md#slow-links), which the library has sent since it has that feature. No run had a resumed body or an `int8` difference; a test covers the latter.
 
