@@ -1,5 +1,6 @@
 """The nodes back up to the archive, and another cluster restores from it with no file."""
 
+import glob
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -56,7 +57,8 @@ def wait_for_backfill(cluster):
 
 
 def list_objects(archive, kind="*"):
-    return sorted(Path(archive).glob(f"backups/*/*.{kind}"))
+    # `Path.glob` raises if a node deletes a directory during the scan.
+    return sorted(Path(archive, name) for name in glob.glob(f"backups/*/*.{kind}", root_dir=archive))
 
 
 def check_site_loss(archive):
