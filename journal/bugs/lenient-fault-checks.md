@@ -53,4 +53,4 @@ of the library took up to 3.8 s. No call failed. Four healthy nodes selected etc
 ## Not checked
 
 Under the default rule, a node that asks the rule for fewer neighbors passes. The count would need a second implementation of the rule, with the node's
-replica at that moment. `restart_from_copies` copies the disks at the kill, so it loses no upload; older copies are tested in `tests/cluster/test_histories.py`.
+replica at that moment. `restart_from_copies` copies the disks at the kill, so it loses no upload; older copies are tested in `tests/cluster/test_timelines.py`.

@@ -63,7 +63,7 @@ def test_cancelling_random_initial_parameters_is_no_consensus():
 
 
 def count_isolated_clients(aggregator):
-    return np.count_nonzero(aggregator.attention.table.arrays.rows["history"]["isolation_count"])
+    return np.count_nonzero(aggregator.attention.table.arrays.rows["trajectory"]["isolation_count"])
 
 
 def test_isolation_of_the_first_clients_ends_when_the_fleet_joins():

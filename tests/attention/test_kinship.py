@@ -109,7 +109,7 @@ def test_clients_whose_uploads_are_new_noise_in_each_pass_are_not_isolated():
         driver = AttentionDriver(np.zeros(dimension))
         for _ in range(30):
             driver.sync_all(generator.standard_normal((6, dimension)))
-            assert not driver.attention.table.arrays.rows["history"]["isolation_count"].any()
+            assert not driver.attention.table.arrays.rows["trajectory"]["isolation_count"].any()
 
 
 def test_no_weight_is_below_a_thousandth():

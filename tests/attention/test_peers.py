@@ -68,7 +68,7 @@ def test_merged_pairs_of_profile_version_3_separate():
     for client in range(12):
         stored = b"\3\0" + table.rows[client : client + 1].view(np.uint8).tobytes()[2:3136]
         upgraded = np.frombuffer(upgrade_profile(client, stored), PROFILE_DTYPE)[0]
-        assert all(upgraded[name] == table.rows[client][name] for name in ("history", "traits"))
+        assert all(upgraded[name] == table.rows[client][name] for name in ("trajectory", "traits"))
         attention.set_profile(client, stored, int(table.ordinals[client]))
     assert run_and_weigh_conflicts(range(20, 50)) < 0.05
 

@@ -50,12 +50,14 @@ def compute_expected_weights(driver, client, upload, updates):
         step_signs=np.where(is_negative, -1, 1) * (rows["step_product"][clients, None] > 0),
         reciprocal_weights=(rows["link_weights"] * (rows["links"] == client)).sum(axis=1)[clients] / 255,
         noises=rows["noise"][clients],
-        directions=decode_directions(rows["history"]["direction"][clients]),
+        directions=decode_directions(rows["trajectory"]["direction"][clients]),
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
-    history, weights = profile["history"], np.zeros(len(rows))
+    trajectory, weights = profile["trajectory"], np.zeros(len(rows))
     probe_rate = (
-        history["change_sum"] / history["step_sum"] if history["step_sum"] > 0 else profile["training_rate"]
+        trajectory["change_sum"] / trajectory["step_sum"]
+        if trajectory["step_sum"] > 0
+        else profile["training_rate"]
     )
     weights[clients] = compute_reference_weights(
         sketch,
@@ -64,14 +66,14 @@ def compute_expected_weights(driver, client, upload, updates):
         float(profile["training_rate"]),
         np.clip(probe_rate, attention.constants.min_rate, 1),
         (float(profile["traits"]["foreign_share"]), float(profile["traits"]["foreign_energy"])),
-        decode_directions(history["direction"]),
+        decode_directions(trajectory["direction"]),
         not is_peer.all() and profile["update_weight_sum"] <= 1,
         others,
         attention.settings.neighbor_count,
         attention.search_limits,
         attention.constants,
     )
-    weights *= not history["isolation_count"]
+    weights *= not trajectory["isolation_count"]
     weights[client] = 1 - weights.sum()
     return weights, not is_peer.all()
 

@@ -14,7 +14,7 @@ from fedkin.cluster.membership import disk_marker
 from fedkin.cluster.membership.disk_marker import get_copy_time_s, read_copy_id, write_marker
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
-from tests.cluster.test_histories import start_nodes
+from tests.cluster.test_timelines import start_nodes
 
 
 @pytest.mark.parametrize(("file_system_type", "is_copy"), [(0x9123683E, False), (0xEF53, True)])

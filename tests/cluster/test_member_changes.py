@@ -23,7 +23,7 @@ from fedkin.cluster.provision import ClusterDirectory
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
-from tests.cluster.test_histories import start_nodes
+from tests.cluster.test_timelines import start_nodes
 
 
 def move_nodes(cluster, indexes):

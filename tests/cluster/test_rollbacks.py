@@ -12,7 +12,7 @@ from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
-from tests.cluster.test_histories import create_cold_copies, roll_back_last_second, start_nodes
+from tests.cluster.test_timelines import create_cold_copies, roll_back_last_second, start_nodes
 from tests.http.raw_client import create_parameters
 from tests.transfer.commands import replace_files
 

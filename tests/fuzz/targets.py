@@ -21,9 +21,9 @@ from fedkin.client.model import parse_model
 from fedkin.client.sync.state import ClientState, StateDirectory
 from fedkin.client.sync.token_file import TokenFile, Tokens
 from fedkin.client.validation import state_file
-from fedkin.cluster.etcd.member_state import History
+from fedkin.cluster.etcd.member_state import Timeline
 from fedkin.cluster.etcd.version import EtcdVersion
-from fedkin.cluster.membership.history import DiskReport
+from fedkin.cluster.membership.timeline import DiskReport
 from fedkin.cluster.membership.witness import ExchangeDiskVersions
 from fedkin.cluster.network.channel import Channel, ProtocolError
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES, FrameKind, encode_frame
@@ -56,7 +56,7 @@ REQUESTS = [
     ReadFragments(bytes(16), [768]),
     ReadParts(bytes(32)),
     ExchangeDiskVersions(
-        DiskReport(0, "member", History("id"), "", [(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}), False
+        DiskReport(0, "member", Timeline("id"), "", [(1, 2), (3, 4)], {0: EtcdVersion(3, 4)}), False
     ),
     ReadSnapshot(1, "id", 0),
 ]

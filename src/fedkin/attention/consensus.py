@@ -55,15 +55,15 @@ def measure_consensus(rows: Profiles, clients: ClientIndexes) -> float:
     total = square_sum = independent_variance = excess_sum = excess_square_sum = 0.0
     cosine_sum = cosine_variance = 0.0
     for client_index in clients:
-        cosine_sum += rows[client_index]["history"]["direction_cosine"]
+        cosine_sum += rows[client_index]["trajectory"]["direction_cosine"]
         cosine_variance += 1 / max(count_nonzero(rows[client_index]["sketch"]), 1)
     for first, client_index in enumerate(clients):
-        history, energy = rows[client_index]["history"], 0
+        trajectory, energy = rows[client_index]["trajectory"], 0
         for word in range(2 * WORD_COUNT):
-            masks[first, word] = history["direction"][word]
+            masks[first, word] = trajectory["direction"][word]
         for word in range(WORD_COUNT):
             energy += count_bits(masks[first, WORD_COUNT + word])
-        cosine = history["direction_cosine"] if cosine_sum < 0 else 0.0
+        cosine = trajectory["direction_cosine"] if cosine_sum < 0 else 0.0
         projections[first] = cosine * math.sqrt(_COSINE_ATTENUATION * energy)
         for second in range(first):
             overlap_count = opposite_count = 0

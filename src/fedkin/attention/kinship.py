@@ -32,59 +32,61 @@ _MAX_ROUNDING_RATIO = 1e-3
 
 
 @compile_kernel
-def update_history(previous: Profile, query: Query, constants: AdaptiveConstants, profile: Profile) -> None:
-    """Add to the history in `profile` the measurements of a new upload that need no neighbors."""
-    history, update = profile["history"], query.update
+def update_trajectory(
+    previous: Profile, query: Query, constants: AdaptiveConstants, profile: Profile
+) -> None:
+    """Add to the trajectory in `profile` the measurements of a new upload that need no neighbors."""
+    trajectory, update = profile["trajectory"], query.update
     if abs(previous["probe_step_product"]) > _MIN_STEP_RATIO * SKETCH_SIZE * previous["probe_scale"]:
         change = previous["probe_update_product"] - sum_with_signs(previous["probe_signs"], update)
         memory, scale = constants.probe_memory, np.float64(previous["probe_scale"])
-        history["change_sum"] = memory * history["change_sum"] + scale * change
-        history["step_sum"] = memory * history["step_sum"] + scale * previous["probe_step_product"]
+        trajectory["change_sum"] = memory * trajectory["change_sum"] + scale * change
+        trajectory["step_sum"] = memory * trajectory["step_sum"] + scale * previous["probe_step_product"]
     # Gradient noise makes the rate uncertain, and too high a rate hides differences.
-    uncertainty = math.sqrt(max(1 - history["persistence"], 0) / (count_nonzero(update) + 1))
+    uncertainty = math.sqrt(max(1 - trajectory["persistence"], 0) / (count_nonzero(update) + 1))
     rate = get_probe_rate(profile, constants.min_horizon_rate) - constants.uncertainty_gain * uncertainty
     rate = max(rate, constants.min_horizon_rate)
-    horizon = min(1 / rate - 1, constants.horizon_gain * (history["comparison_count"] + 1))
-    history["horizon"] = 0.0 if history["isolation_count"] or not previous["version"] else horizon
-    history["isolation_count"] -= history["isolation_count"] > 1
+    horizon = min(1 / rate - 1, constants.horizon_gain * (trajectory["comparison_count"] + 1))
+    trajectory["horizon"] = 0.0 if trajectory["isolation_count"] or not previous["version"] else horizon
+    trajectory["isolation_count"] -= trajectory["isolation_count"] > 1
     initial_energy, energy = profile["traits"]["initial_energy"], compute_dot(query.sketch, query.sketch)
     # The client's data has changed.
     if (
         _can_replace_direction(query.sketch, constants.min_change_ratio, profile)
-        and compute_direction_cosine(history["direction"], query.sketch) < constants.min_direction_cosine
+        and compute_direction_cosine(trajectory["direction"], query.sketch) < constants.min_direction_cosine
     ):
         _replace_direction(query.sketch, profile)
-    elif not history["has_first_direction"] and history["isolation_count"] <= 1:
-        encode_direction(query.sketch + np.float32(history["horizon"]) * update, history["direction"])
+    elif not trajectory["has_first_direction"] and trajectory["isolation_count"] <= 1:
+        encode_direction(query.sketch + np.float32(trajectory["horizon"]) * update, trajectory["direction"])
         # An untrained upload has no direction. The next replaces it, and is final if it contains no blend.
         rounding = _MAX_ROUNDING_RATIO * initial_energy
         previous_energy = compute_dot(previous["sketch"], previous["sketch"]) + previous["residual_energy"]
         is_first = not previous["version"] or previous_energy <= rounding
-        history["has_first_direction"] = is_first and energy > rounding
-        history["direction_cosine"] = profile["traits"]["initial_cosine"] if is_first else 0.0
+        trajectory["has_first_direction"] = is_first and energy > rounding
+        trajectory["direction_cosine"] = profile["traits"]["initial_cosine"] if is_first else 0.0
 
 
 @compile_kernel
 def _can_replace_direction(sketch: Sketch, min_change_ratio: float, profile: Profile) -> bool:
     """Return whether an isolated client has undone its blends, and changed far beyond its initial values."""
     min_energy = min_change_ratio * profile["traits"]["initial_energy"]
-    return bool(profile["history"]["isolation_count"] == 1 and compute_dot(sketch, sketch) > min_energy)
+    return bool(profile["trajectory"]["isolation_count"] == 1 and compute_dot(sketch, sketch) > min_energy)
 
 
 @compile_kernel
 def _replace_direction(sketch: Sketch, profile: Profile) -> None:
-    history = profile["history"]
-    encode_direction(sketch, history["direction"])
-    history["has_first_direction"], history["direction_cosine"] = 1, profile["traits"]["initial_cosine"]
+    trajectory = profile["trajectory"]
+    encode_direction(sketch, trajectory["direction"])
+    trajectory["has_first_direction"], trajectory["direction_cosine"] = 1, profile["traits"]["initial_cosine"]
 
 
 @compile_kernel
 def get_probe_rate(profile: Profile, min_rate: float) -> float:
     """Return the training rate along the probes. Unlike `training_rate`, gradient noise does not raise it."""
-    history = profile["history"]
-    if not history["step_sum"] > 0:
+    trajectory = profile["trajectory"]
+    if not trajectory["step_sum"] > 0:
         return float(max(profile["training_rate"], min_rate))
-    return float(min(max(history["change_sum"] / history["step_sum"], min_rate), 1.0))
+    return float(min(max(trajectory["change_sum"] / trajectory["step_sum"], min_rate), 1.0))
 
 
 @compile_kernel
@@ -97,25 +99,25 @@ def update_isolation(
     profile: Profile,
 ) -> None:
     """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation."""
-    rows, history, candidate_count = table.rows, profile["history"], len(query.candidates.clients)
+    rows, trajectory, candidate_count = table.rows, profile["trajectory"], len(query.candidates.clients)
     energy = _measure_kinship(rows, query, weights, constants, profile)
-    if not history["isolation_count"] or not profile["training"]["change_energy"]:
+    if not trajectory["isolation_count"] or not profile["training"]["change_energy"]:
         _store_retention(query, energy, profile)
     deviation = 1 / math.sqrt(count_nonzero(query.sketch) + 1)
     # The best of many candidates agree by chance, and more so in few dimensions.
     chance = deviation * math.sqrt(math.log(candidate_count))
-    is_persistent = history["persistence"] > min(max(2 * deviation, constants.min_persistence), 0.75)
-    if history["isolation_count"]:
+    is_persistent = trajectory["persistence"] > min(max(2 * deviation, constants.min_persistence), 0.75)
+    if trajectory["isolation_count"]:
         is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
-        has_peer = history["isolation_count"] == 1 and (is_related or not is_persistent)
+        has_peer = trajectory["isolation_count"] == 1 and (is_related or not is_persistent)
         sample = _sample_unrelated_clients(table, query.client_index, constants)
         can_replace = _can_replace_direction(query.sketch, constants.min_common_change_ratio, profile)
         if can_replace and _has_learned_common_part(rows, query, sample, constants, profile):
             _replace_direction(query.sketch, profile)
         if has_peer or _has_consensus(rows, sample, constants.rejoining_consensus, constants, profile):
-            history["isolation_count"] = 0
+            trajectory["isolation_count"] = 0
         return
-    if not is_persistent or history["comparison_count"] < constants.min_kinship_count:
+    if not is_persistent or trajectory["comparison_count"] < constants.min_kinship_count:
         return
     # A change that mostly cancels the initial parameters gives the consensus too little evidence.
     if energy < min(candidate_count, constants.min_isolation_ratio) * profile["traits"]["initial_energy"]:
@@ -128,15 +130,15 @@ def update_isolation(
     sample = _sample_unrelated_clients(table, query.client_index, constants)
     if not _has_consensus(rows, sample, constants.min_consensus, constants, profile):
         # Until its training has undone the blends, a client still resembles its former neighbors.
-        history["isolation_count"] = int(2 * history["horizon"]) + 4
+        trajectory["isolation_count"] = int(2 * trajectory["horizon"]) + 4
 
 
 @compile_kernel
 def _store_retention(query: Query, energy: float, profile: Profile) -> None:
     """`energy` is that of the unblended upload, whose cosine is taken to be that of its stored direction."""
-    history, traits = profile["history"], profile["traits"]
-    if history["has_first_direction"]:
-        change = history["direction_cosine"] * math.sqrt(energy)
+    trajectory, traits = profile["trajectory"], profile["traits"]
+    if trajectory["has_first_direction"]:
+        change = trajectory["direction_cosine"] * math.sqrt(energy)
     else:
         change = traits["initial_cosine"] * math.sqrt(compute_dot(query.sketch, query.sketch))
     profile["training"]["change_energy"] = min(max(energy, 1e-37), _MAX_ENERGY)
@@ -161,8 +163,8 @@ def _sample_unrelated_clients(
         client_index = members[position] if len(members) else position
         row = table.rows[client_index]
         is_related = (
-            row["history"]["comparison_count"] >= constants.min_kinship_count
-            and not row["history"]["isolation_count"]
+            row["trajectory"]["comparison_count"] >= constants.min_kinship_count
+            and not row["trajectory"]["isolation_count"]
             and _get_kinship(row) > constants.rejoining_kinship
         )
         if table.is_eligible[client_index] and not is_related and count < _MAX_SAMPLE_SIZE:
@@ -219,8 +221,8 @@ def _is_noise_level_valid(rows: Profiles, shortlist: ClientIndexes, min_kinship:
     balance = 0
     for client_index in shortlist:
         row = rows[client_index]
-        if row["history"]["comparison_count"]:
-            is_related = not row["history"]["isolation_count"] and _get_kinship(row) >= min_kinship
+        if row["trajectory"]["comparison_count"]:
+            is_related = not row["trajectory"]["isolation_count"] and _get_kinship(row) >= min_kinship
             balance += 1 if is_related else -1
     return balance > 1  # A single candidate is related only to the client itself.
 
@@ -233,30 +235,32 @@ def _measure_kinship(
 
     Returns the mean squared norm of the two unblended uploads.
     """
-    previous, history = rows[query.client_index], profile["history"]
+    previous, trajectory = rows[query.client_index], profile["trajectory"]
     own, earlier = np.empty(SKETCH_SIZE, np.float32), np.empty(SKETCH_SIZE, np.float32)
-    horizon, residual = history["horizon"], previous["residual"]
+    horizon, residual = trajectory["horizon"], previous["residual"]
     for index in range(SKETCH_SIZE):
         own[index] = query.sketch[index] + horizon * query.update[index]
         earlier[index] = previous["sketch"][index] + horizon * previous["residual_scale"] * residual[index]
     shared = compute_dot(own, query.sketch) + compute_dot(own, weights.mean_offset)
     for position, neighbor in enumerate(weights.neighbors):
         row = rows[neighbor]
-        factor = weights.shares[position] * row["history"]["horizon"] * row["residual_scale"]
+        factor = weights.shares[position] * row["trajectory"]["horizon"] * row["residual_scale"]
         shared += factor * compute_dot(row["residual"], own)
     energy = (compute_dot(own, own) + compute_dot(earlier, earlier)) / 2 + _TINY
     persistence = compute_dot(own, earlier) / energy
-    history["persistence"] = _smooth_fraction(history["persistence"], persistence, constants)
-    history["sharing"] = _smooth_fraction(history["sharing"], shared / energy, constants)
-    history["comparison_count"] = min(history["comparison_count"] + 1, _MAX_COUNT)
+    trajectory["persistence"] = _smooth_fraction(trajectory["persistence"], persistence, constants)
+    trajectory["sharing"] = _smooth_fraction(trajectory["sharing"], shared / energy, constants)
+    trajectory["comparison_count"] = min(trajectory["comparison_count"] + 1, _MAX_COUNT)
     return energy
 
 
 @compile_kernel
 def _get_kinship(profile: Profile) -> float:
     """Return at most 1. Noise that is new in each pass counts in neither part of the quotient."""
-    history = profile["history"]
-    return min(history["sharing"] / history["persistence"], 1.0) if history["persistence"] > 0 else 1.0
+    trajectory = profile["trajectory"]
+    return (
+        min(trajectory["sharing"] / trajectory["persistence"], 1.0) if trajectory["persistence"] > 0 else 1.0
+    )
 
 
 @compile_kernel

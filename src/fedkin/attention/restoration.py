@@ -34,7 +34,7 @@ def restore_profile(
     previous = np.frombuffer(current.ljust(PROFILE_SIZE, b"\0"), PROFILE_DTYPE, 1)[0]
     profiles, own = np.zeros(1, PROFILE_DTYPE), inputs[0]
     profile = profiles[0]
-    for name in ("noise", "training_rate", "history", "training"):
+    for name in ("noise", "training_rate", "trajectory", "training"):
         profile[name] = previous[name]
     profile["version"], profile["base_ordinal"] = PROFILE_VERSION, base_ordinal
     profile["sketch"], profile["traits"], profile["is_rescaled"] = own
@@ -47,7 +47,7 @@ def restore_profile(
         # As in `compute_adaptive_weights`, with the neighbors' mean at `offset` over their total weight.
         variance_factor = neighbor_weights.sum() ** 2 + neighbor_weights @ neighbor_weights
         profile["noise"] = min(float(profile["residual_energy"]) / float(variance_factor), 1e37)
-        profile["history"]["isolation_count"] = 0
+        profile["trajectory"]["isolation_count"] = 0
     count = profile["link_count"] = min(len(neighbor_indexes), LINK_COUNT)
     profile["links"][:count] = neighbor_indexes[:count]
     profile["link_weights"][:count] = np.rint(255 * neighbor_weights[:count])

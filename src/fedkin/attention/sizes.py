@@ -67,9 +67,11 @@ def _estimate_size_factors(
         return factors
     masks = np.empty((count, 2 * WORD_COUNT), np.uint32)
     for rank in range(count):
-        history = rows[clients[chosen[rank]]]["history"] if rank < len(chosen) else profile["history"]
+        trajectory = (
+            rows[clients[chosen[rank]]]["trajectory"] if rank < len(chosen) else profile["trajectory"]
+        )
         for word in range(2 * WORD_COUNT):
-            masks[rank, word] = history["direction"][word]
+            masks[rank, word] = trajectory["direction"][word]
     scores = _compute_agreement_scores(masks.view(np.uint64))
     median_score = max(scores[find_smallest(scores, (count + 1) // 2)[-1]], constants.min_median_agreement)
     for rank in range(count):

@@ -32,7 +32,7 @@ _logger = structlog.get_logger()
 
 class GetDigest(msgspec.Struct, frozen=True):
     position: int
-    history_id: str | None
+    timeline_id: str | None
     """None from a node that a resize adds, which has no member in the current log."""
 
 
@@ -59,7 +59,7 @@ class ReplicaCheck:
     def __init__(self, peers: Peers, replica: Replica, database_path: Path) -> None:
         self.can_export = False
         """It needs no confirmation, because the only peer that could give one may need the export first."""
-        self.get_history_id: Callable[[], str | None] = lambda: ""
+        self.get_timeline_id: Callable[[], str | None] = lambda: ""
         self._peers = peers
         self._replica = replica
         self._database_path = database_path
@@ -135,7 +135,7 @@ class ReplicaCheck:
         indexes = set(filter(peers.is_alive, range(peers.node_count))) - {peers.node_index}
 
         async def get_digest(index: int) -> bytes | None:
-            request = GetDigest(position, self.get_history_id())
+            request = GetDigest(position, self.get_timeline_id())
             reply, _ = await peers.call(index, request, DigestReply, timeout_s=_CALL_TIMEOUT_S)
             if reply.digest == own_digest or not reply.has_ledger:
                 self._differing_indexes.discard(index)
@@ -155,7 +155,7 @@ class ReplicaCheck:
     async def _handle_request(
         self, request: GetDigest, buffers: Sequence[object]
     ) -> tuple[DigestReply, Sequence[bytes]]:
-        if not (ledger := self._ledger) or request.history_id not in (None, self.get_history_id()):
+        if not (ledger := self._ledger) or request.timeline_id not in (None, self.get_timeline_id()):
             return DigestReply(None), ()
         if ledger.is_restoring:
             return DigestReply(None, has_ledger=self._replica.state.cluster.position > 0), ()

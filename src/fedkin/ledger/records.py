@@ -375,13 +375,13 @@ class BackfillModelsRecord(_Record, frozen=True):
 
 
 class CopiedDiskRecord(_Record, frozen=True):
-    """A quorum has started on copies of its data directories. Without `history_id`, only one node has."""
+    """A quorum has started on copies of its data directories. Without `timeline_id`, only one node has."""
 
     node_index: int
     expected_restore_count: int
     counter_floor: int
     time_ms: int = 0
-    history_id: str = ""
+    timeline_id: str = ""
 
 
 class ArchiveRecord(_Record, frozen=True):

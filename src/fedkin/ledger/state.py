@@ -324,8 +324,8 @@ class ClusterState(msgspec.Struct):
     """Only entries up to version 3 use it: the nodes on a copy that wait for a node that has none."""
     digest: bytes = b""
     """See `fedkin.ledger.digests`."""
-    restored_history_id: str = ""
-    """The history that began with the last start from copied data directories."""
+    restored_timeline_id: str = msgspec.field(default="", name="restored_history_id")
+    """The timeline that began with the last start from copied data directories."""
     pending_moves: list[str] = []
     """The federations in `locations` whose destination is not known to serve them yet."""
     abandoned_imports: dict[str, str] = {}

@@ -121,7 +121,7 @@ class Node:
         context = self.context = NodeContext(config, peers, replica, FederationRegistry(replica), fragments)
         self._replica_check = ReplicaCheck(peers, replica, config.data_path / "ledger.sqlite")
         self.logs = LogChain(config, peers, replica, self._membership)
-        self._replica_check.get_history_id = self.logs.get_history_id
+        self._replica_check.get_timeline_id = self.logs.get_timeline_id
         self._snapshots = SnapshotExchange(
             peers, replica, config.data_path / SNAPSHOT_DIRECTORY_NAME, lambda: self._replica_check.can_export
         )

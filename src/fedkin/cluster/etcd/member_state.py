@@ -31,23 +31,23 @@ _logger = structlog.get_logger()
 
 
 class Founder(NamedTuple):
-    """A copied disk with which a history began."""
+    """A copied disk with which a timeline began."""
 
     copy_id: str
     disk_version: DiskVersion
 
 
-class History(msgspec.Struct, frozen=True):
+class Timeline(msgspec.Struct, frozen=True):
     """A run of the cluster that begins with a bootstrap, or with a quorum of copied disks."""
 
     id: str
-    """Empty if the history began before release 0.4.0."""
+    """Empty if the timeline began before release 0.4.0."""
     parent_id: str | None = None
-    """The history in which the copies were taken. None after a bootstrap."""
+    """The timeline in which the copies were taken. None after a bootstrap."""
     founders: dict[int, Founder] = {}
     """By node index."""
     min_term: int = 0
-    """A Raft term that no member of the parent history can have reached: the Unix time in milliseconds."""
+    """A Raft term that no member of the parent timeline can have reached: the Unix time in milliseconds."""
     last_raft_entry: tuple[int, int] | None = None
     """(term, index). The log of any leader that the founders elect is at least this current. None if fewer
     than a quorum of them have a log."""
@@ -56,7 +56,7 @@ class History(msgspec.Struct, frozen=True):
 class MembershipState(msgspec.Struct, kw_only=True):
     format_version: Literal[1, 2, 3] = 3
     """Version 1 has no `protocol_version`, and no patch numbers in `etcd_versions`. Version 2 has no
-    `history`."""
+    `timeline`, whose key in the file is `history`."""
     cluster_id: str
     node_index: int
     phase: Phase
@@ -73,11 +73,11 @@ class MembershipState(msgspec.Struct, kw_only=True):
     """By node index, the release that was last started on that version of the node's disk, if it is known."""
     protocol_version: int = 0
     """That of the node that wrote this file, or 0 for a release before 0.3.0."""
-    history: History | None = None
+    timeline: Timeline | None = msgspec.field(default=None, name="history")
     """None until an empty disk has founded or adopted one."""
     may_resume_member: bool = False
     """Whether the phase is `replace` by the decision of a release that needed no quorum for it, or only
-    because the disk was late for a history of copies."""
+    because the disk was late for a timeline of copies."""
     slice_by_node: tuple[int, ...] = ()
     """With which the log in this directory is applied. The default is that of a cluster without zones."""
 
@@ -163,7 +163,7 @@ class StateFile:
             )
         has_run = self.state.phase == "member" or self.state.disk_versions[config.node_index] > (1, 0)
         if self.state.format_version < 3 and has_run:
-            self.state.history = History("")
+            self.state.timeline = Timeline("")
             self.state.may_resume_member = self.state.phase == "replace"
 
     async def save(self) -> None:

@@ -134,10 +134,10 @@ async def start_etcd(
     peer_urls: Mapping[str, Sequence[str]],
     *,
     is_new_cluster: bool,
-    history_id: str = "",
+    timeline_id: str = "",
     min_election_timeout_ms: int = 0,
 ) -> EtcdProcess:
-    """Start the local member. etcd reads `peer_urls` (by member name) and `history_id` only without data."""
+    """Start the local member. etcd reads `peer_urls` (by member name) and `timeline_id` only without data."""
     member, scheme = config.member, config.etcd_url_scheme
     bind_address = await resolve_bind_address(config)
     flags: dict[str, object] = {
@@ -150,7 +150,7 @@ async def start_etcd(
         "initial-cluster": ",".join(f"{name}={url}" for name, urls in peer_urls.items() for url in urls),
         "initial-cluster-state": "new" if is_new_cluster else "existing",
         # Members with different tokens reject each other's messages.
-        "initial-cluster-token": config.cluster_id + history_id,
+        "initial-cluster-token": config.cluster_id + timeline_id,
         # Members can have different minimums, so each leader must keep the shortest timeout's heartbeats.
         "heartbeat-interval": config.election_timeout_ms // 5,
         "election-timeout": max(config.election_timeout_ms, min_election_timeout_ms),

@@ -55,12 +55,12 @@ def create_empty_wal(member_directory: Path, member_id: int, cluster_id: int) ->
         os.posix_fallocate(file.fileno(), 0, _SEGMENT_BYTES)
 
 
-def derive_cluster_id(member_directory: Path, history_id: str) -> None:
-    """Give the member a cluster id that depends on `history_id`, so that it rejects other histories' members.
+def derive_cluster_id(member_directory: Path, timeline_id: str) -> None:
+    """Give the member a cluster id that depends on `timeline_id`, so that it rejects other timelines.
 
     All members of an etcd cluster derive the same id, and a repetition changes nothing.
     """
-    digest = hashlib.sha256(history_id.encode()).digest()
+    digest = hashlib.sha256(timeline_id.encode()).digest()
     for path in list_segments(member_directory):
         with path.open("r+b") as file, suppress(DecodeError):  # etcd reports a corrupt log.
             sector = file.read(_SECTOR_BYTES)

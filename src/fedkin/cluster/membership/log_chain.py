@@ -119,8 +119,8 @@ class LogChain:
         membership = self.memberships.get(generation)
         return generation in self._logs and membership is not None and membership.is_voting
 
-    def get_history_id(self) -> str | None:
-        return self.membership.get_history_id() if self.membership else None
+    def get_timeline_id(self) -> str | None:
+        return self.membership.get_timeline_id() if self.membership else None
 
     async def wait_until_unneeded(self) -> None:
         """Return once this node is removed, and the remaining ones need neither its log nor its data."""

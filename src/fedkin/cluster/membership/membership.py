@@ -50,10 +50,10 @@ class Membership:
         return self._state_file.state.incarnation
 
     @property
-    def restored_history_id(self) -> str:
-        """After `join`, the id of the node's history if it began with copied disks, and otherwise empty."""
-        history = self._state_file.state.history
-        return history.id if history and history.founders else ""
+    def restored_timeline_id(self) -> str:
+        """After `join`, the id of the node's timeline if it began with copied disks, and otherwise empty."""
+        timeline = self._state_file.state.timeline
+        return timeline.id if timeline and timeline.founders else ""
 
     @property
     def has_member(self) -> bool:
@@ -68,9 +68,9 @@ class Membership:
         """Whether the local member is a voter and its process answers."""
         return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
 
-    def get_history_id(self) -> str:
-        history = self._state_file.state.history
-        return history.id if history else ""
+    def get_timeline_id(self) -> str:
+        timeline = self._state_file.state.timeline
+        return timeline.id if timeline else ""
 
     def list_reachable_nodes(self) -> tuple[int, ...]:
         """Return the nodes that answer both as peers and as etcd members."""
@@ -146,7 +146,7 @@ class Membership:
                 "recover from: restore a backup, or for a new cluster empty the directory and run "
                 "'fedkin cluster bootstrap'. If a resize has added nodes, copy the present node.toml"
             )
-        await self._witness.verify_history()
+        await self._witness.verify_timeline()
         log = await asyncio.to_thread(EmbeddedLog, path)
         state.phase = "member"
         await self._state_file.save()

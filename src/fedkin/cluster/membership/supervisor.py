@@ -13,7 +13,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.election import EarlyElection
 from fedkin.cluster.etcd.leadership import Leadership
 from fedkin.cluster.etcd.maintenance import EtcdMaintenance
-from fedkin.cluster.etcd.member_state import History, StateFile
+from fedkin.cluster.etcd.member_state import StateFile, Timeline
 from fedkin.cluster.etcd.process import (
     EtcdProcess,
     connect_to_members,
@@ -133,7 +133,7 @@ class EtcdSupervisor:
         """Runs once per process: a disk is not rolled back below a running node."""
         if self._is_verified:
             return
-        await self._witness.verify_history(self._replacement.has_remote_quorum)
+        await self._witness.verify_timeline(self._replacement.has_remote_quorum)
         if self._state.may_resume_member:
             has_data = get_member_directory(self._config).exists()
             if has_data and await self._witness.should_resume_member(self._replacement.has_remote_quorum):
@@ -166,7 +166,7 @@ class EtcdSupervisor:
             log_rejoin()
             await self._state_file.save()
         await self._admit_version(program)
-        assert self._state.history
+        assert self._state.timeline
         peer_url = self._peer_url
         if self._state.phase == "replace":
             learner = await self._replacement.add_learner(
@@ -180,7 +180,7 @@ class EtcdSupervisor:
                 _logger.error("etcd_cannot_run", cause=str(error))
                 return None
         elif self._state.phase == "member":
-            await asyncio.to_thread(self._edit_wal, self._state.history, program)
+            await asyncio.to_thread(self._edit_wal, self._state.timeline, program)
             # Without a quorum this takes a timeout for each peer, so a mere change of scheme skips it.
             if get_address(self._state.etcd_peer_url) != get_address(self._peer_url):
                 await self._replacement.release_address()
@@ -195,7 +195,7 @@ class EtcdSupervisor:
             program,
             peer_urls,
             is_new_cluster=self._state.phase == "bootstrap",
-            history_id=self._state.history.id,
+            timeline_id=self._state.timeline.id,
             min_election_timeout_ms=get_min_election_timeout_ms(self._peers.all_peers.round_trips_s),
         )
         self._snapshot_relay.process = process
@@ -282,9 +282,9 @@ class EtcdSupervisor:
         return bool(peer_url)
 
     async def _raise_term(self, status: Any) -> None:
-        """Keep a disk that joins a history of copies late from winning an election by its earlier term."""
-        assert self._state.history
-        while status.raft_term < (min_term := self._state.history.min_term):
+        """Keep a disk that joins a timeline of copies late from winning an election by its earlier term."""
+        assert self._state.timeline
+        while status.raft_term < (min_term := self._state.timeline.min_term):
             await self.election.request_election(self._config.node_index, status, min_term)
             await asyncio.sleep(self._config.election_timeout_ms / 1000)
             status = await self._wait_for_status()
@@ -301,24 +301,24 @@ class EtcdSupervisor:
 
         Raft never replaces an entry that a member has committed, so that member would never start.
         """
-        history, directory = self._state.history, get_member_directory(self._config)
-        if history and not history.id:
+        timeline, directory = self._state.timeline, get_member_directory(self._config)
+        if timeline and not timeline.id:
             return await wait_for_log_conflict(directory, self._replacement.has_remote_quorum)
-        while history and history.last_raft_entry:
+        while timeline and timeline.last_raft_entry:
             had_quorum = await self._replacement.has_remote_quorum()
             await asyncio.sleep(self.connections[0].timeouts.silence_s)
             log_end = await asyncio.to_thread(read_log_end, directory)
-            if not (log_end and history.last_raft_entry < log_end.last_entry < (history.min_term, 0)):
+            if not (log_end and timeline.last_raft_entry < log_end.last_entry < (timeline.min_term, 0)):
                 break
             if had_quorum and await self._replacement.has_remote_quorum():
                 return
         await asyncio.Future()
 
-    def _edit_wal(self, history: History, program: EtcdProgram) -> None:
+    def _edit_wal(self, timeline: Timeline, program: EtcdProgram) -> None:
         directory = get_member_directory(self._config)
         try:
-            if history.founders:
-                derive_cluster_id(directory, history.id)
+            if timeline.founders:
+                derive_cluster_id(directory, timeline.id)
             if program.version >= (3, 6):
                 distinguish_learner_urls(directory)
         except OSError as error:

@@ -1,7 +1,7 @@
 """Detects a rolled-back disk: every node remembers the highest version of every other node's disk.
 
 The exchange uses the peer transport and not etcd, so it also works while no member is running. For that
-reason it also carries each node's history and etcd version.
+reason it also carries each node's timeline and etcd version.
 """
 
 import asyncio
@@ -14,15 +14,15 @@ import structlog
 
 from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.etcd.leadership import CommitDelays
-from fedkin.cluster.etcd.member_state import History, StateFile
+from fedkin.cluster.etcd.member_state import StateFile, Timeline
 from fedkin.cluster.etcd.process import get_member_directory
 from fedkin.cluster.etcd.version import EtcdVersion, check_version
 from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.membership.disk_marker import get_copy_time_s, read_copy_id, write_marker
-from fedkin.cluster.membership.history import (
+from fedkin.cluster.membership.timeline import (
     DiskReport,
-    choose_history,
-    find_other_history,
+    choose_timeline,
+    find_other_timeline,
     is_founder,
 )
 from fedkin.cluster.network.peers import GenerationPeers, PeerError
@@ -84,7 +84,7 @@ class DiskWitness:
         self.was_copied = bool(self._copy_id)
         log_end = read_log_end(get_member_directory(config)) if self.was_copied else None
         self._last_raft_entry = log_end.last_entry if log_end else None
-        if not self._has_member() or is_founder(self._get_report(), self._state.history):
+        if not self._has_member() or is_founder(self._get_report(), self._state.timeline):
             self._copy_id = ""
         self.witness_indexes: list[int] = []
         """The peers that took part in `verify_disk`."""
@@ -93,10 +93,10 @@ class DiskWitness:
         self.commit_delays = CommitDelays()
         peers.register(ExchangeDiskVersions, self._handle_exchange)
 
-    async def verify_history(self, has_remote_quorum: Callable[[], Awaitable[bool]] | None = None) -> None:
-        """Wait until the node's history is known, and set the phase `replace` if its member is not in it.
+    async def verify_timeline(self, has_remote_quorum: Callable[[], Awaitable[bool]] | None = None) -> None:
+        """Wait until the node's timeline is known, and set the phase `replace` if its member is not in it.
 
-        Raises `ConfigurationError` if the disk may have entries that the history lacks.
+        Raises `ConfigurationError` if the disk may have entries that the timeline lacks.
         """
         warning_time = time.monotonic()
         has_logged_rejoin = False
@@ -105,20 +105,20 @@ class DiskWitness:
             is_waiting_over = (
                 len(reports) == self._config.node_count - 1 or self._get_elapsed_s() >= WITNESS_TIMEOUT_S
             )
-            action, history = choose_history(self._get_report(), reports, is_waiting_over=is_waiting_over)
+            action, timeline = choose_timeline(self._get_report(), reports, is_waiting_over=is_waiting_over)
             if action == "refuse":
                 raise ConfigurationError(
-                    f"data_directory {self._config.data_path} belongs to an earlier history: a majority of "
+                    f"data_directory {self._config.data_path} belongs to an earlier timeline: a majority of "
                     "the nodes has since been bootstrapped again or has started from copies. It is "
                     "unchanged, and may hold acknowledged uploads that the others lack. Move it away, and "
                     "start this node on an empty data directory"
                 )
-            if action == "keep" and history != self._state.history:
+            if action == "keep" and timeline != self._state.timeline:
                 # It is final once a quorum has chosen it.
-                self._state.history, self._copy_id = history, ""
+                self._state.timeline, self._copy_id = timeline, ""
                 await self._state_file.save()
                 continue
-            if action == "replace" and self._needs_remote_quorum(history, reports):
+            if action == "replace" and self._needs_remote_quorum(timeline, reports):
                 assert has_remote_quorum
                 action = "replace" if await has_remote_quorum() else "wait"
             if action != "wait":
@@ -133,10 +133,10 @@ class DiskWitness:
         if action == "replace":
             if self._state.phase != "replace":
                 _logger.warning("old_disk_detected", is_copy=bool(self._copy_id))
-            is_late = history != self._state.history and bool(history and history.founders)
+            is_late = timeline != self._state.timeline and bool(timeline and timeline.founders)
             self._state.may_resume_member = is_late and self._has_member()
             self._state.abandon_member()
-        self._state.history, self._copy_id = history, ""
+        self._state.timeline, self._copy_id = timeline, ""
         await self._state_file.save()
         try:
             await asyncio.to_thread(write_marker, self._config.data_path)
@@ -147,7 +147,7 @@ class DiskWitness:
         """Wait for enough witnesses, and return whether none has seen a later version of this disk."""
         reports = await self._collect_reports(should_save=False)
         self.witness_indexes = [
-            index for index, report in reports.items() if report.is_witness_of(self._state.history)
+            index for index, report in reports.items() if report.is_witness_of(self._state.timeline)
         ]
         if is_old := self._is_disk_old(reports):
             _logger.warning("old_disk_detected", disk_version=self._saved_version)
@@ -157,17 +157,17 @@ class DiskWitness:
         """Return whether the member of a disk with `may_resume_member` is needed for a quorum, and current.
 
         If an earlier release has abandoned it, the cause is unknown, so every node must confirm that the disk
-        is not old. A disk that is late for a history of copies has acknowledged nothing in it. It votes only
+        is not old. A disk that is late for a timeline of copies has acknowledged nothing in it. It votes only
         if the founders' members reach no quorum, and never if it has committed entries that they lack.
         """
         if await self._has_extra_entries():
             return False
         node_count, start_time = self._config.node_count, time.monotonic()
         minority = get_fault_tolerance(node_count)
-        is_late = bool(self._state.history and self._state.history.founders)
+        is_late = bool(self._state.timeline and self._state.timeline.founders)
         while True:
             reports = _get_reports(await self._exchange_with_peers(should_save=False))
-            witness_count = sum(report.is_witness_of(self._state.history) for report in reports.values())
+            witness_count = sum(report.is_witness_of(self._state.timeline) for report in reports.values())
             if self._is_disk_old(reports):
                 return False
             if witness_count > minority and (not is_late or await has_remote_quorum()):
@@ -176,7 +176,7 @@ class DiskWitness:
                 return True
             # Other late disks count, or they would wait for each other. They are witnesses once they resume.
             late_count = sum(
-                report.history == self._state.history and report.may_resume_member
+                report.timeline == self._state.timeline and report.may_resume_member
                 for report in reports.values()
             )
             can_form_quorum = witness_count > 0 and witness_count + late_count >= minority
@@ -222,7 +222,7 @@ class DiskWitness:
                 _logger.warning("membership_state_not_saved", error=str(error))
             arrival_times: list[float] = []
             replies = await self._exchange_with_peers(should_save=False, arrival_times=arrival_times)
-            self._check_history(_get_reports(replies))
+            self._check_timeline(_get_reports(replies))
             if len(replies) >= minority:
                 peer_delays_s = {index: reply.commit_delay_s for index, reply in replies.items()}
                 self.commit_delays.add_sample(arrival_times[minority - 1] - start_time, peer_delays_s)
@@ -239,7 +239,7 @@ class DiskWitness:
 
         Raft would acknowledge a leader's entries up to its commit index without storing them.
         """
-        founders_entry = self._state.history and self._state.history.last_raft_entry
+        founders_entry = self._state.timeline and self._state.timeline.last_raft_entry
         if not founders_entry:
             return False
         log_end = await asyncio.to_thread(read_log_end, get_member_directory(self._config))
@@ -248,16 +248,16 @@ class DiskWitness:
             return True
         return False
 
-    def _needs_remote_quorum(self, history: History | None, reports: Mapping[int, DiskReport]) -> bool:
+    def _needs_remote_quorum(self, timeline: Timeline | None, reports: Mapping[int, DiskReport]) -> bool:
         """Whether the disk must stay a copy until the other members have a quorum."""
-        if not self._copy_id or history == self._state.history:
-            # While it is a copy, it can still found a history with copies of the other disks.
+        if not self._copy_id or timeline == self._state.timeline:
+            # While it is a copy, it can still found a timeline with copies of the other disks.
             return bool(self._copy_id)
         # An earlier restore of the same copy may have resumed the member, which only a silent founder knows.
         # That takes `_QUORUM_TIMEOUT_S` from the founding, half of which is left for a difference of clocks.
-        assert history
-        is_new = get_copy_time_s(self._copy_id) > history.min_term / 1000 + _QUORUM_TIMEOUT_S / 2
-        return is_new and not history.founders.keys() <= {self._config.node_index, *reports}
+        assert timeline
+        is_new = get_copy_time_s(self._copy_id) > timeline.min_term / 1000 + _QUORUM_TIMEOUT_S / 2
+        return is_new and not timeline.founders.keys() <= {self._config.node_index, *reports}
 
     def _has_member(self) -> bool:
         return self._state.phase == "member" or self._state.may_resume_member
@@ -266,15 +266,15 @@ class DiskWitness:
         return any(
             report.disk_versions[self._config.node_index] > self._saved_version
             for report in reports.values()
-            if report.history == self._state.history
+            if report.timeline == self._state.timeline
         )
 
     def _get_elapsed_s(self) -> float:
         self._first_exchange_time = self._first_exchange_time or time.monotonic()
         return time.monotonic() - self._first_exchange_time
 
-    def _check_history(self, reports: Mapping[int, DiskReport]) -> None:
-        if find_other_history(self._get_report(), reports):
+    def _check_timeline(self, reports: Mapping[int, DiskReport]) -> None:
+        if find_other_timeline(self._get_report(), reports):
             raise ConfigurationError(
                 "a majority of the nodes has been bootstrapped again or has started from copies while this "
                 "node was running. Its data is unchanged. Start it again to learn whether it can join them"
@@ -287,8 +287,8 @@ class DiskWitness:
         warning_time = time.monotonic()
         while True:
             reports |= _get_reports(await self._exchange_with_peers(should_save=should_save))
-            self._check_history(reports)
-            witness_count = sum(report.is_witness_of(self._state.history) for report in reports.values())
+            self._check_timeline(reports)
+            witness_count = sum(report.is_witness_of(self._state.timeline) for report in reports.values())
             elapsed_s = WITNESS_TIMEOUT_S if is_minority_enough else self._get_elapsed_s()
             if has_enough_witnesses(self._config.node_count, len(reports), witness_count, elapsed_s):
                 return reports
@@ -335,7 +335,7 @@ class DiskWitness:
         """Use a peer's new address until the next start. Only a change counts: `members` may name a proxy."""
         report, index = request.report, request.report.node_index
         is_current = (
-            report.is_witness_of(self._state.history)
+            report.is_witness_of(self._state.timeline)
             and report.disk_version >= self._state.disk_versions[index]
         )
         if request.address and is_current:
@@ -353,7 +353,7 @@ class DiskWitness:
         return DiskReport(
             state.node_index,
             state.phase,
-            state.history,
+            state.timeline,
             self._copy_id,
             versions,
             state.etcd_versions,
@@ -362,8 +362,8 @@ class DiskWitness:
         )
 
     def _merge_versions(self, report: DiskReport) -> None:
-        """A copy keeps the versions of its own time, with which it may found a history."""
-        if report.history != self._state.history or self._copy_id:
+        """A copy keeps the versions of its own time, with which it may found a timeline."""
+        if report.timeline != self._state.timeline or self._copy_id:
             return
         for index, version in enumerate(report.disk_versions):
             if index != self._config.node_index and version >= self._state.disk_versions[index]:

@@ -159,16 +159,16 @@ def end_expired_pauses(state: LedgerState, changes: Changes) -> None:
 def apply_copied_disk(
     state: LedgerState, changes: Changes, record: CopiedDiskRecord, format_version: int
 ) -> Verdict:
-    """Without `history_id`, a quorum must report copies, and no other node may report progress meanwhile."""
+    """Without `timeline_id`, a quorum must report copies, and no other node may report progress meanwhile."""
     cluster = state.cluster
     if record.expected_restore_count != cluster.restore_count:
         return Verdict.PREDECESSOR_CHANGED
-    if record.history_id and record.history_id == cluster.restored_history_id:
+    if record.timeline_id and record.timeline_id == cluster.restored_timeline_id:
         return Verdict.DUPLICATE
     cluster.copied_node_indexes = sorted({*cluster.copied_node_indexes, record.node_index})
-    if not record.history_id and len(cluster.copied_node_indexes) < get_quorum_size(cluster.node_count):
+    if not record.timeline_id and len(cluster.copied_node_indexes) < get_quorum_size(cluster.node_count):
         return Verdict.APPLIED
-    cluster.copied_node_indexes, cluster.restored_history_id = [], record.history_id
+    cluster.copied_node_indexes, cluster.restored_timeline_id = [], record.timeline_id
     cancel_resize(cluster)
     if format_version >= 6:
         for federation in state.federations.values():

@@ -15,8 +15,8 @@ _logger = structlog.get_logger()
 
 async def confirm_disk(context: NodeContext, membership: Membership) -> None:
     """Return once the ledger has taken a start from copies into account. Call it before the node serves."""
-    history_id = membership.restored_history_id
-    while history_id and context.state.cluster.restored_history_id != history_id:
+    timeline_id = membership.restored_timeline_id
+    while timeline_id and context.state.cluster.restored_timeline_id != timeline_id:
         with suppress(UnavailableError, OutcomeUnknownError):
             await context.ledger.commit(
                 CopiedDiskRecord(
@@ -24,7 +24,7 @@ async def confirm_disk(context: NodeContext, membership: Membership) -> None:
                     context.state.cluster.restore_count,
                     compute_counter_floor(),
                     get_time_ms(),
-                    history_id,
+                    timeline_id,
                 )
             )
     if membership.was_copied:

@@ -1,4 +1,4 @@
-"""Disks of different histories never mix, and a member with other positions is replaced."""
+"""Disks of different timelines never mix, and a member with other positions is replaced."""
 
 import asyncio
 import contextlib
@@ -11,9 +11,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fedkin.cluster.config import load_config
-from fedkin.cluster.etcd.member_state import Founder, History, StateFile, write_bootstrap_marker
+from fedkin.cluster.etcd.member_state import Founder, StateFile, Timeline, write_bootstrap_marker
 from fedkin.cluster.etcd.wal import read_log_end
-from fedkin.cluster.membership.history import DiskReport, choose_history
+from fedkin.cluster.membership.timeline import DiskReport, choose_timeline
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
@@ -42,7 +42,7 @@ def read_files(directory):
 
 
 def replace_majority(cluster, copies, *, uses_bootstrap):
-    """Start nodes 0 and 1 in a new history, and return its entries."""
+    """Start nodes 0 and 1 in a new timeline, and return its entries."""
     for index in (0, 1):
         if uses_bootstrap:
             cluster.wipe_node(index)
@@ -55,7 +55,7 @@ def replace_majority(cluster, copies, *, uses_bootstrap):
 
 
 @pytest.mark.parametrize("uses_bootstrap", [False, True])
-def test_later_disk_is_refused_unchanged_by_a_new_history(uses_bootstrap):
+def test_later_disk_is_refused_unchanged_by_a_new_timeline(uses_bootstrap):
     with LogCluster() as cluster:
         cluster.commit_entries(0)
         copies = create_cold_copies(cluster)
@@ -66,7 +66,7 @@ def test_later_disk_is_refused_unchanged_by_a_new_history(uses_bootstrap):
         expected_entries = replace_majority(cluster, copies, uses_bootstrap=uses_bootstrap)
 
         cluster.start_node(2, wait=False)
-        with pytest.raises(NodeStartError, match=r"(?s)exited.*belongs to an earlier history"):
+        with pytest.raises(NodeStartError, match=r"(?s)exited.*belongs to an earlier timeline"):
             cluster.wait_until_ready([2], timeout_s=30)
         assert read_files(cluster.get_data_directory(2)) == expected_files
         cluster.wipe_node(2)
@@ -75,7 +75,7 @@ def test_later_disk_is_refused_unchanged_by_a_new_history(uses_bootstrap):
 
 
 @pytest.mark.parametrize("uses_bootstrap", [False, True])
-def test_running_node_with_a_higher_term_overwrites_no_new_history(uses_bootstrap):
+def test_running_node_with_a_higher_term_overwrites_no_new_timeline(uses_bootstrap):
     with LogCluster() as cluster:
         copies = create_cold_copies(cluster)
         start_nodes(cluster, range(3))
@@ -89,7 +89,7 @@ def test_running_node_with_a_higher_term_overwrites_no_new_history(uses_bootstra
         expected_entries = replace_majority(cluster, copies, uses_bootstrap=uses_bootstrap)
 
         cluster.resume_node(2)
-        wait_until(lambda: not cluster.is_node_running(2), "the node of the earlier history stops", 30)
+        wait_until(lambda: not cluster.is_node_running(2), "the node of the earlier timeline stops", 30)
         for index in (0, 1):
             cluster.commit_entries(index)
         assert [cluster.read_entries(index)[: len(expected_entries)] for index in (0, 1)] == [
@@ -98,7 +98,7 @@ def test_running_node_with_a_higher_term_overwrites_no_new_history(uses_bootstra
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
-def test_disk_from_the_time_of_the_copies_joins_their_history_late(is_copy):
+def test_disk_from_the_time_of_the_copies_joins_their_timeline_late(is_copy):
     with LogCluster() as cluster:
         cluster.commit_entries(0)
         copies = create_cold_copies(cluster)
@@ -190,34 +190,36 @@ def test_node_uses_no_member_of_another_cluster_at_the_address_of_a_peer():
         assert cluster.read_entries(0) == []
 
 
-def create_report(index, node_count, history, *, is_restore):
+def create_report(index, node_count, timeline, *, is_restore):
     versions = [(1, 9 if is_restore else 0)] * node_count
-    return DiskReport(index, "member" if is_restore else "bootstrap", history, "", versions, {})
+    return DiskReport(index, "member" if is_restore else "bootstrap", timeline, "", versions, {})
 
 
 @pytest.mark.parametrize("is_restore", [False, True])
-@pytest.mark.parametrize("history_ids", ["abb", "baa", "abc", "aabbc", "ccbba", "bbbbaaaac"])
-def test_nodes_that_proposed_at_once_agree_and_keep_their_members(history_ids, is_restore):
-    node_count = len(history_ids)
+@pytest.mark.parametrize("timeline_ids", ["abb", "baa", "abc", "aabbc", "ccbba", "bbbbaaaac"])
+def test_nodes_that_proposed_at_once_agree_and_keep_their_members(timeline_ids, is_restore):
+    node_count = len(timeline_ids)
     founders = {index: Founder(f"copy-{index}", (1, 9)) for index in range(node_count)}
-    histories = [History(each, "parent", founders) if is_restore else History(each) for each in history_ids]
+    timelines = [
+        Timeline(each, "parent", founders) if is_restore else Timeline(each) for each in timeline_ids
+    ]
     for _ in range(2):
         for index in range(node_count):
             reports = {
-                other: create_report(other, node_count, history, is_restore=is_restore)
-                for other, history in enumerate(histories)
+                other: create_report(other, node_count, timeline, is_restore=is_restore)
+                for other, timeline in enumerate(timelines)
             }
-            decision = choose_history(reports.pop(index), reports, is_waiting_over=True)
+            decision = choose_timeline(reports.pop(index), reports, is_waiting_over=True)
             assert decision.action in ("keep", "wait")
-            histories[index] = decision.history or histories[index]
-    assert histories == [histories[0]] * node_count
+            timelines[index] = decision.timeline or timelines[index]
+    assert timelines == [timelines[0]] * node_count
 
 
 def test_node_that_has_lost_the_proposal_joins_the_bootstrap():
     with contextlib.closing(LogCluster()) as cluster:
-        for config, history_id in zip(cluster.configs, "abb", strict=True):
+        for config, timeline_id in zip(cluster.configs, "abb", strict=True):
             state_file = StateFile(config)
-            state_file.state.history = History(history_id)
+            state_file.state.timeline = Timeline(timeline_id)
             asyncio.run(state_file.save())
         start_nodes(cluster, range(3))
         cluster.commit_entries(0)
@@ -267,7 +269,7 @@ def test_second_restore_of_a_majority_does_not_join_the_survivor_of_the_first():
         assert "after the first restore" not in cluster.read_entries(0)
 
 
-def test_node_that_has_never_run_joins_a_history_of_copies():
+def test_node_that_has_never_run_joins_a_timeline_of_copies():
     with contextlib.closing(LogCluster()) as cluster:
         start_nodes(cluster, (0, 1))
         cluster.commit_entries(0)
@@ -277,19 +279,19 @@ def test_node_that_has_never_run_joins_a_history_of_copies():
 
 
 def test_proposals_are_merged_although_one_copy_is_a_founder_of_none():
-    def create_history(history_id, indexes):
-        return History(history_id, "parent", {index: Founder(f"copy-{index}", (1, 9)) for index in indexes})
+    def create_timeline(timeline_id, indexes):
+        return Timeline(timeline_id, "parent", {index: Founder(f"copy-{index}", (1, 9)) for index in indexes})
 
-    first, second = create_history("a", (0, 2, 3)), create_history("b", (1, 2, 3))
+    first, second = create_timeline("a", (0, 2, 3)), create_timeline("b", (1, 2, 3))
     reports = {
-        index: create_report(index, 5, history, is_restore=True)
-        for index, history in enumerate([first, second, first, second])
+        index: create_report(index, 5, timeline, is_restore=True)
+        for index, timeline in enumerate([first, second, first, second])
     }
-    reports[4] = DiskReport(4, "member", History("parent"), "copy-4", [(1, 9)] * 5, {})
-    assert choose_history(reports.pop(3), reports, is_waiting_over=True).history == first
+    reports[4] = DiskReport(4, "member", Timeline("parent"), "copy-4", [(1, 9)] * 5, {})
+    assert choose_timeline(reports.pop(3), reports, is_waiting_over=True).timeline == first
 
 
-def test_copy_can_still_found_a_history_after_it_has_met_two_nodes_without_a_quorum():
+def test_copy_can_still_found_a_timeline_after_it_has_met_two_nodes_without_a_quorum():
     with LogCluster() as cluster:
         cluster.commit_entries(0)
         copies = create_cold_copies(cluster)
@@ -377,29 +379,29 @@ def test_members_of_copies_reject_the_messages_of_a_surviving_member():
 
 def test_empty_disk_that_has_adopted_a_losing_proposal_joins_the_winning_one():
     founders = {index: Founder(f"copy-{index}", (1, 9)) for index in (0, 1)}
-    losing, winning = (History(each, "parent", founders) for each in "ba")
+    losing, winning = (Timeline(each, "parent", founders) for each in "ba")
     own = DiskReport(2, "replace", losing, "", [(1, 9), (1, 9), (0, 0)], {})
     peers = {index: create_report(index, 3, winning, is_restore=True) for index in (0, 1)}
-    assert choose_history(own, peers, is_waiting_over=True) == ("replace", winning)
+    assert choose_timeline(own, peers, is_waiting_over=True) == ("replace", winning)
 
 
-async def test_ledger_is_not_compared_with_those_of_another_history(tmp_path):
+async def test_ledger_is_not_compared_with_those_of_another_timeline(tmp_path):
     """A survivor would take the shorter logs of the copies for damage to its own ledger."""
     peers, replica = Mock(), Mock()
     replica.state.cluster.position = 5
     check = ReplicaCheck(peers, replica, tmp_path / "ledger.sqlite")
-    check.get_history_id, check._ledger = lambda: "copies", AsyncMock(is_restoring=False)
+    check.get_timeline_id, check._ledger = lambda: "copies", AsyncMock(is_restoring=False)
     _, handle_request = peers.register.call_args.args
-    for history_id, has_digest in [("copies", True), ("parent", False)]:
-        reply, _ = await handle_request(SimpleNamespace(position=9, history_id=history_id), ())
+    for timeline_id, has_digest in [("copies", True), ("parent", False)]:
+        reply, _ = await handle_request(SimpleNamespace(position=9, timeline_id=timeline_id), ())
         assert (reply.digest is not None) == has_digest
 
 
 def elect_leader_with_conflicting_log(cluster):
-    """Nodes 0 and 1 commit on older copies within the same history, as under 0.3.0. Then node 2 leads."""
+    """Nodes 0 and 1 commit on older copies within the same timeline, as under 0.3.0. Then node 2 leads."""
     for config in cluster.configs:
         state_file = StateFile(config)
-        state_file.state.history = History("")
+        state_file.state.timeline = Timeline("")
         asyncio.run(state_file.save())
     start_nodes(cluster, range(3))
     copies = create_cold_copies(cluster)
