@@ -126,3 +126,13 @@ def test_int8_sketch_of_half_precision_statistics_that_are_not_adjacent(dtype):
     payload[-2:] = 0xFF
     with pytest.raises(InvalidUploadError, match=r"layer9\.running_mean"):
         sketcher.validate_and_sketch(payload)
+
+
+def test_federations_of_one_architecture_share_a_projection_but_not_their_origin():
+    payloads = [np.full(2000, value, np.float32).view(np.uint8) for value in (0, 1)]
+    schema = Schema.from_parameters({"weights": np.zeros(2000, np.float32)})
+    first, second = (Sketcher(schema, payload) for payload in payloads)
+    encoded = Sketcher(create_schema("int8", schema, payloads[0]), payloads[0])
+    assert first._projection is second._projection is not encoded._projection
+    assert first.compute_sketch(payloads[1]).any()
+    assert not second.compute_sketch(payloads[1]).any()

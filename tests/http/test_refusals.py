@@ -1,10 +1,12 @@
 """Where and for how long a node sends a client away, given what its peers report."""
 
 import time
-from unittest.mock import AsyncMock, MagicMock
+from unittest.mock import AsyncMock, MagicMock, patch
 
 import pytest
+from prometheus_client import REGISTRY
 
+from fedkin.protocol.errors import AuthenticationError, FedkinError
 from fedkin.server.http.admission import MAX_PROCESSING_COUNTS
 from fedkin.server.http.application import Application
 from fedkin.server.http.exchange import Request
@@ -18,7 +20,7 @@ def create_application(delays_s):
     node.config = MagicMock(node_index=0, public_endpoint=None, get_endpoint="https://node-{}".format)
     node.context.get_endpoint = node.config.get_endpoint
     node.config.configure_mock(max_admitted_bytes=2**30, client_rate_per_s=1e9, client_upload_bytes_per_day=1)
-    node.context.registry.runtimes = {}
+    node.context.registry.runtimes, node.context.ledger_lag_s = {}, 0.0
     application = Application(node, 1, 4096)
 
     async def receive_upload(request):
@@ -50,3 +52,30 @@ async def test_backlog_lengthens_retry_after_only_if_no_node_is_idle(other_delay
     application.admission.administrator.retry_schedules["upload"].reserve_delay_s(time.monotonic(), 9850)
     status, headers = await send_upload(application, "failover")
     assert (status, int(headers["retry-after"])) == (503, expected_s)
+
+
+@pytest.mark.parametrize(("lag_s", "is_redirected"), [(0.0, False), (1.0, True)])
+async def test_lagging_node_redirects_reads_which_count_as_no_error(lag_s, is_redirected):
+    application = create_application({0: 9.0, 1: 0.1})
+    application._node.context.ledger_lag_s = lag_s
+    request = Request(MagicMock(), application.admission, 30)
+    request.parse_head(b"GET /model HTTP/1.1\r\nAuthorization: Bearer token\r\nPrefer: redirect\r\n\r\n")
+    request.parameters = {"federation": "f", "client_id": "store"}
+    with pytest.raises(FedkinError) as raised, patch(f"{Application.__module__}.try_authenticate") as check:
+        check.side_effect = AuthenticationError("the node serves the read itself")
+        await application._authorize(request)
+    response = application._report_error(request, operation := f"read_{lag_s}", raised.value)
+    labels = {"operation": operation}
+    assert (response.status == 307) == is_redirected
+    assert bool(REGISTRY.get_sample_value("fedkin_redirects_total", labels)) == is_redirected
+    assert not REGISTRY.get_sample_value("fedkin_request_errors_total", labels | {"code": "upload_refused"})
+
+
+async def test_queue_delay_includes_the_lag_of_the_ledger_while_the_queue_is_empty():
+    application = create_application({0: 0.0})
+    node, application._handshakes = application._node, MagicMock()
+    node.queue_delay_s, node.context.ledger_lag_s = 0.0, 3.0
+    application._client_routes = MagicMock(handle_tick=MagicMock(side_effect=InterruptedError))
+    with pytest.raises(InterruptedError):
+        await application._measure_load()
+    assert node.queue_delay_s >= 1

@@ -4,8 +4,9 @@ A model with at most `SKETCH_SIZE` parameters is represented exactly. projection
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import NamedTuple, TypeAlias
+from weakref import WeakValueDictionary
 
 import blake3
 import numba
@@ -66,27 +67,13 @@ class Sketcher:
             for shape in [*earlier_shapes, (schema.declared, initial_payload)]
         ]
         sections = _list_sections(shapes)
-        pieces = [piece for section in sections for piece in section]
-        ranges, (signs, rotations) = _list_float_ranges(schema.declared, pieces), _draw_map(sections)
-        # The kernel also reads signs and rotations for the floats that it only validates.
-        padded_block_count = int(ranges["count"].sum()) // SKETCH_SIZE + 1
-        self._projection = Projection(
-            ranges,
-            np.resize(signs, padded_block_count * SKETCH_SIZE),
-            np.resize(rotations, padded_block_count),
-            HALF_VALUES,
-            np.zeros(0, RUN_DTYPE),
-            np.zeros(0, np.int64),
-        )
+        key = schema.header, schema.declared.header, *map(tuple, sections)
+        other = _sketchers_by_layout.get(key)
+        self._projection: Projection = other._projection if other else _create_projection(schema, sections)
+        _sketchers_by_layout.setdefault(key, self)
         self._initial_data = view_bytes(initial_payload)
         self._initial_address = _get_address(self._initial_data, schema.declared)
         self._trait_layout = create_trait_layout(schema, shapes)
-        if isinstance(schema, Int8Schema):
-            self._projection = self._projection._replace(
-                ranges=_list_float_ranges(schema, pieces),
-                runs=_list_runs(schema, pieces, self._projection),
-                padding_offsets=schema.padding_offsets,
-            )
         fields = *self._projection, *self._trait_layout, self._initial_address
         self._descriptor = np.array(
             [(each.ctypes.data, len(each)) if isinstance(each, np.ndarray) else (each, 0) for each in fields],
@@ -134,6 +121,10 @@ class Sketcher:
         return compute_sketches(addresses, self._projection, self._initial_address)
 
 
+_sketchers_by_layout = WeakValueDictionary[Hashable, Sketcher]()
+"""A projection takes milliseconds to create, so the federations of one architecture share it."""
+
+
 @numba.njit(cache=IS_CACHE_WRITABLE, nogil=True)
 def is_saturated(sketch: Sketch) -> bool:
     return not sketch[0] < np.float32(MAX_SKETCH_MAGNITUDE)
@@ -143,6 +134,28 @@ def _get_address(payload: Bytes, schema: Schema) -> int:
     if len(payload) != schema.size_bytes:  # The kernels check no bounds.
         raise ValueError(f"payload has {len(payload)} bytes, expected {schema.size_bytes}")
     return payload.ctypes.data
+
+
+def _create_projection(schema: Schema, sections: list[list[_Piece]]) -> Projection:
+    pieces = [piece for section in sections for piece in section]
+    ranges, (signs, rotations) = _list_float_ranges(schema.declared, pieces), _draw_map(sections)
+    # The kernel also reads signs and rotations for the floats that it only validates.
+    padded_block_count = int(ranges["count"].sum()) // SKETCH_SIZE + 1
+    projection = Projection(
+        ranges,
+        np.resize(signs, padded_block_count * SKETCH_SIZE),
+        np.resize(rotations, padded_block_count),
+        HALF_VALUES,
+        np.zeros(0, RUN_DTYPE),
+        np.zeros(0, np.int64),
+    )
+    if not isinstance(schema, Int8Schema):
+        return projection
+    return projection._replace(
+        ranges=_list_float_ranges(schema, pieces),
+        runs=_list_runs(schema, pieces, projection),
+        padding_offsets=schema.padding_offsets,
+    )
 
 
 def _list_sections(shapes: Sequence[DeclaredShape]) -> list[list[_Piece]]:

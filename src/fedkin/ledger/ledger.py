@@ -21,8 +21,11 @@ from fedkin.protocol.errors import ConfigurationError, UnavailableError
 
 READ_TIMEOUT_S = COMMIT_TIMEOUT_S
 """A read barrier passes through the log, so it must outlast the same elections as a commit."""
-_MAX_BUSY_S = 0.005
-"""A node that replays a backlog lets other tasks run after this time."""
+_MIN_TIME_SLICE_S, _MAX_TIME_SLICE_S = 0.005, 0.1
+"""A node with a backlog of entries lets other tasks run after each time slice."""
+_TIME_SLICE_RATIO = 3
+"""A time slice is this many times the other tasks' last iteration. Each of their requests waits for the
+ledger, and a fixed slice would be a small share of a busy event loop. See journal/vendor-bottleneck.md."""
 _MAX_QUEUE_DELAY_S = 0.2
 """Commits wait this long for an earlier entry, so that slow disks cost them one commit instead of two."""
 
@@ -122,7 +125,7 @@ class Ledger:
         return False
 
     async def _follow_log(self) -> None:
-        busy_s = 0.0
+        remaining_s = _MIN_TIME_SLICE_S
         while True:
             generation = self._get_generation()
             try:
@@ -131,9 +134,8 @@ class Ledger:
                         self._apply_entry(position, data)
                         if generation != self._get_generation():
                             break
-                        if (busy_s := busy_s + time.monotonic() - self.applied_at) > _MAX_BUSY_S:
-                            busy_s = 0.0
-                            await asyncio.sleep(0)
+                        if (remaining_s := remaining_s - (time.monotonic() - self.applied_at)) < 0:
+                            remaining_s = await _wait_for_time_slice()
             except LogTrimmedError:
                 _logger.info("log_trimmed", applied_position=self._replica.state.cluster.position)
                 self.is_restoring = True
@@ -170,3 +172,10 @@ class Ledger:
     def _notify_position(self) -> None:
         self._position_changed.set()
         self._position_changed.clear()
+
+
+async def _wait_for_time_slice() -> float:
+    """Let the other tasks run once, and return the duration of the next time slice."""
+    started_at = time.monotonic()
+    await asyncio.sleep(0)
+    return min(max(_TIME_SLICE_RATIO * (time.monotonic() - started_at), _MIN_TIME_SLICE_S), _MAX_TIME_SLICE_S)

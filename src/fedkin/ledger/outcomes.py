@@ -1,5 +1,7 @@
 """What applying a record yields: a verdict for its sender, and changes for the next checkpoint."""
 
+import bisect
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum
@@ -8,9 +10,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.ledger.packing import unpack_upload
+from fedkin.ledger.packing import UPLOAD_STRUCT, unpack_upload
 from fedkin.ledger.rows import MODEL_ROW_DTYPE, UPLOAD_ROW_DTYPE, ModelRows, UploadRows, create_models
 from fedkin.ledger.state import Client, Federation, LedgerState, Model, Upload
+
+_UPLOAD_ID_STRUCT = struct.Struct(f"<{UPLOAD_ROW_DTYPE.fields['upload_id'][1]}xq")  # type: ignore[index]
 
 
 class Verdict(Enum):
@@ -121,8 +125,14 @@ class Changes:
         )
 
     def find_uploads(self, state: LedgerState, upload_ids: Sequence[int]) -> list[Upload]:
-        rows = self.get_upload_rows()
-        uploads = convert_uploads(state, rows[np.isin(rows["upload_id"], upload_ids)])
+        """The ids of a round are consecutive, and above those of the earlier rounds."""
+        batches, size = [each.upload_rows for each in self.rounds if each.upload_rows], UPLOAD_STRUCT.size
+        first_ids, rows = [_UPLOAD_ID_STRUCT.unpack_from(batch)[0] for batch in batches], bytearray()
+        for upload_id in upload_ids:
+            if count := bisect.bisect_right(first_ids, upload_id):
+                offset = (upload_id - first_ids[count - 1]) * size
+                rows += batches[count - 1][offset : offset + size]
+        uploads = convert_uploads(state, np.frombuffer(rows, UPLOAD_ROW_DTYPE)) if rows else []
         return [*uploads, *filter(None, map(self.uploads.get, upload_ids))]
 
     def list_client_uploads(self, state: LedgerState, federation: str, client_id: str) -> list[Upload]:

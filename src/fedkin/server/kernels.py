@@ -40,7 +40,8 @@ def compile_kernels() -> None:
 
 
 def _call_kernels() -> None:
-    import fedkin.server.http  # noqa: F401
+    import fedkin.server.http
+    import fedkin.server.runtime.heap_prefault  # noqa: F401
     from fedkin.attention.blend import blend_parameters, blend_stream
     from fedkin.attention.inspection import inspect_payloads
     from fedkin.compiled.memory import get_address

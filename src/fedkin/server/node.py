@@ -4,6 +4,7 @@ import asyncio
 import functools
 import math
 import os
+import time
 from contextlib import suppress
 from datetime import UTC, datetime
 
@@ -28,6 +29,7 @@ from fedkin.cluster.quorum_check import (
 )
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.cluster.snapshots import SnapshotExchange
+from fedkin.ledger.lag import LagEstimator
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.packing import pack_upload
@@ -371,9 +373,16 @@ class Node:
             )
 
     async def _publish_status(self) -> None:
+        lag_estimator = LagEstimator()
         while True:
+            statuses = self.context.peers.get_serving_nodes()
+            self.context.ledger_lag_s = lag_estimator.update_lag_s(
+                self.context.state.cluster.position,
+                [status.applied_position for status in statuses.values()],
+                time.monotonic(),
+            )
             self._link_check.node_count = self.context.peers.node_count
-            self._link_check.update_links(self.context.peers.get_serving_nodes())
+            self._link_check.update_links(statuses)
             self.context.peers.local_status = status = self._get_peer_status()
             self._slow_nodes = list_slow_nodes(self.context.peers)
             # The other nodes learn of a change from heartbeats, so this node reports readiness after them.

@@ -29,6 +29,7 @@ from fedkin.server.maintenance.unsynced_files import sync_data_directory
 from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
+from fedkin.server.runtime.heap_prefault import prefault_heap
 from fedkin.server.runtime.log_writer import LogWriter
 from fedkin.server.upgrade.space_check import check_upgrade_space
 
@@ -44,7 +45,7 @@ def run_node(config: NodeConfig) -> None:
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
     atexit.register(_create_empty_wal_files, config.data_path)
-    with closing(log_writer):
+    with closing(log_writer), prefault_heap():
         try:
             sync_data_directory(config.data_path)
             uvloop.run(_serve_node(add_derived_certificates(apply_saved_members(config))))

@@ -55,7 +55,12 @@ from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, try_authenticate
 from fedkin.server.state.storage_usage import StorageLimitError
-from fedkin.server.timeouts import DRAIN_BODY_TIMEOUT_S, FAILURE_TIMEOUT_S, REFUSAL_TIMEOUT_S
+from fedkin.server.timeouts import (
+    DRAIN_BODY_TIMEOUT_S,
+    FAILURE_TIMEOUT_S,
+    MAX_NORMAL_LAG_S,
+    REFUSAL_TIMEOUT_S,
+)
 
 MAX_RETRY_AFTER_S = 30
 """A client that ignores `RETRY_DELAY_HEADER` may end its retries after 150 s."""
@@ -181,7 +186,9 @@ class Application:
         if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
             raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
         if request.has_preference("redirect") and (
-            (request.method == "PUT" and self._may_redirect) or not is_serving
+            not is_serving
+            or (request.method == "PUT" and self._may_redirect)
+            or self._node.context.ledger_lag_s > MAX_NORMAL_LAG_S
         ):
             self._redirect_if_busy(request)
         if not is_serving and request.has_preference("failover"):
@@ -217,12 +224,17 @@ class Application:
             raise RedirectedError(f"{self._node.context.get_endpoint(target)}{request.path}{query}")
 
     async def _measure_load(self) -> None:
-        """A node that is short of CPU time also delays requests before their admission."""
+        """A node that is short of CPU time also delays requests before their admission.
+
+        The ledger's lag counts too, since it remains after redirects have emptied the queue.
+        """
         while True:
             wake_time = time.monotonic() + HEARTBEAT_INTERVAL_S
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
-            delay_s = self.admission.get_queue_delay_s("upload") + loop_delay_s
+            delay_s = (
+                self.admission.get_queue_delay_s("upload") + loop_delay_s + self._node.context.ledger_lag_s
+            )
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
             self._client_routes.handle_tick()
             own_delay_s = self._node.get_queue_delays_s().get(self._config.node_index, math.inf)
@@ -236,7 +248,10 @@ class Application:
         return min(delays_s.values()) < MIN_EXCESS_DELAY_S
 
     def _report_error(self, request: Request, operation: str, error: FedkinError) -> Response:
-        metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
+        if isinstance(error, RedirectedError):
+            metrics.REDIRECTS.labels(operation).inc()
+        else:
+            metrics.REQUEST_ERRORS.labels(operation, error.code).inc()
         if isinstance(error, OverloadedError | RateLimitedError | StorageLimitError):
             self._node.usage.record_refusals(request.federation.name, 1)
         elif error.code in (AuthenticationError.code, PermissionDeniedError.code):

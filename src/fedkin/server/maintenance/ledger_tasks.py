@@ -8,8 +8,11 @@ from fedkin.ledger.levels import MAX_LEVEL, RELEASE
 from fedkin.ledger.records import ProgressRecord
 from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
 from fedkin.server.state.context import NodeContext
+from fedkin.server.timeouts import MAX_NORMAL_LAG_S
 
 CHECKPOINT_INTERVAL_S = 1.0
+MAX_CHECKPOINT_INTERVAL_COUNT = 4
+"""A node whose ledger lags postpones a checkpoint, for at most this many intervals."""
 _MIN_PROGRESS_INTERVAL_S = 1.0
 _PROGRESS_RECORDS_PER_S = 2
 _PROGRESS_RETRY_DELAY_S = 0.01
@@ -19,7 +22,10 @@ _MAX_COUNTED_COMMIT_S = 0.5
 
 async def write_checkpoints(context: NodeContext) -> None:
     while True:
-        await asyncio.sleep(CHECKPOINT_INTERVAL_S)
+        for _ in range(MAX_CHECKPOINT_INTERVAL_COUNT):
+            await asyncio.sleep(CHECKPOINT_INTERVAL_S)
+            if context.ledger_lag_s <= MAX_NORMAL_LAG_S:
+                break
         context.has_failed_checkpoint = not await context.replica.write_checkpoint()
 
 

@@ -23,6 +23,7 @@ REQUESTS = Counter("fedkin_requests", "Requests that were served without an erro
 REQUEST_ERRORS = Counter(
     "fedkin_request_errors", "Requests that were answered with an error.", ["operation", "code"]
 )
+REDIRECTS = Counter("fedkin_redirects", "Requests that were sent to another node.", ["operation"])
 DIFFERENCES = Counter(
     "fedkin_differences",
     "Requests that named a base: `used`, or declined as `busy` or `missing`.",
@@ -61,6 +62,7 @@ _ZONE_ROUND_TRIP = Gauge(
 _NODES = Gauge("fedkin_nodes", "Configured nodes.")
 _READY_NODES = Gauge("fedkin_ready_nodes", "Nodes that this node sees as ready.")
 _APPLIED_POSITION = Gauge("fedkin_applied_position", "Last ledger position that the node has applied.")
+_LEDGER_LAG = Gauge("fedkin_ledger_lag_seconds", "How much later than its peers the node applies the ledger.")
 _REPAIR_BACKLOG = Gauge("fedkin_repair_backlog", "Retained uploads of which the node lacks its fragment.")
 _FRAGMENT_BYTES = Gauge("fedkin_fragment_bytes", "Size of the node's segment files.")
 _CACHE_BYTES = Gauge("fedkin_cache_bytes", "Size of the node's cached slices.")
@@ -146,6 +148,7 @@ async def update_node_metrics(node: Node) -> None:
     _READY.set(node.is_ready)
     _DISK_FULL.set(has_full_disk(node.context.peers.local_status))
     _APPLIED_POSITION.set(status.applied_position)
+    _LEDGER_LAG.set(node.context.ledger_lag_s)
     _REPAIR_BACKLOG.set(status.repair_backlog)
     _FRAGMENT_BYTES.set(status.fragment_bytes)
     _CACHE_BYTES.set(status.cache_bytes)

@@ -42,6 +42,8 @@ class RollbackDriver:
             while True:
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 drivers = {name: task for name, task in drivers.items() if not task.done()}
+                if not self._is_first_node():
+                    continue
                 # A loop variable would keep a deleted federation in memory.
                 drivers |= {
                     name: tasks.create_task(self._complete_rollback(runtime, job))
@@ -57,16 +59,16 @@ class RollbackDriver:
             context.registry.runtimes.get(federation.name) is runtime
             and federation.lifecycle.pending_rollback is job
             and federation.lifecycle.phase != "moved"
-            and context.config.node_index
-            == min(
-                (
-                    index
-                    for index, status in context.peers.get_serving_nodes().items()
-                    if status.has_quorum and not (status.has_history_gap or status.is_disk_full)
-                ),
-                default=None,
-            )
+            and self._is_first_node()
         )
+
+    def _is_first_node(self) -> bool:
+        indexes = (
+            index
+            for index, status in self._context.peers.get_serving_nodes().items()
+            if status.has_quorum and not (status.has_history_gap or status.is_disk_full)
+        )
+        return self._context.config.node_index == min(indexes, default=None)
 
     async def _complete_rollback(self, runtime: FederationRuntime, job: RollbackJob) -> None:
         federation, started_at = runtime.federation, time.monotonic()

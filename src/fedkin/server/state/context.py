@@ -35,6 +35,8 @@ class NodeContext:
     """A report that began before this monotonic time permits no stale read."""
     listening_at: float = math.inf
     """The monotonic time of the last check for a pause, or infinity if the node saw no quorum then."""
+    ledger_lag_s: float = 0.0
+    """How much later than its peers this node applies the log. See `LagEstimator`."""
     ledger: Ledger = field(init=False)
     """Set when the node has joined."""
 
