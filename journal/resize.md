@@ -104,3 +104,18 @@ seven wiped nodes rejoined, at a load average of 170.
 `python -m faults run DIRECTORY --nodes 3 --resize-from 1 --faults 45` ran 47 faults on a resized cluster, with power cuts and a start from copies, without a violation.
 
 Not measured: a conversion of many gigabytes, its effect on a burst, and anything between machines.
+
+## An old quorum after a growth
+
+A review found by reading that a quorum of the earlier size, started from snapshots of whole machines and isolated from the added nodes, acknowledges uploads that are lost.
+I expected to need a fence with the configuration's generation. `tests/server/test_old_quorum.py` reproduces the case (one node grows to three), and shows that two existing checks already cover most of it:
+
+| Case | Result |
+|---|---|
+| With an archive | No peer serves, so the node checks the archive, whose progress is ahead of its ledger. It suspends its own copy, and writes nothing that affects the grown cluster |
+| No archive, a client that has synced since the snapshot | Its upload states `Min-Version`, and is a conflict |
+| No archive, any other client | Acknowledged, and lost when a later node arrives |
+
+In the last case every byte that the node and the client can read equals that of a cluster that crashed at the snapshot and never grew, which must serve. A generation in the client's requests would
+add only the clients that have contacted the new nodes without receiving a model. Refusing every start of all nodes without an archive would turn each power failure into an outage that needs an operator.
+So it is the same limit as a rollback of every machine without an archive, and the test asserts it.
