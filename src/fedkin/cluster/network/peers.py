@@ -14,6 +14,7 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.network.channel import Channel
 from fedkin.cluster.network.endpoint import Endpoint
 from fedkin.cluster.network.frames import FrameKind, encode_frame, receive_frame, send_buffers
+from fedkin.cluster.network.loop_thread import LoopThread
 from fedkin.cluster.network.round_trips import RoundTrips
 from fedkin.cluster.network.silence import DEAD_TICK_COUNT, SilenceLimit
 from fedkin.cluster.network.transport import (
@@ -142,6 +143,9 @@ class _Link(OutboundConnection):
 
 
 class Peers:
+    data_thread: LoopThread
+    """The *data loop*, from `start` to `close`. It serves fragments, however many clients delay the main loop."""
+
     def __init__(self, config: NodeConfig) -> None:
         self.node_index = config.node_index
         self.node_count = config.node_count
@@ -153,6 +157,7 @@ class Peers:
         self._round_trips = _create_round_trips(config.members)
         self._endpoint = Endpoint(config)
         self._handlers: Handlers = {}
+        self._data_request_names: set[str] = set()
         self._links: dict[int, _Link] = {}
         self._inbound: dict[int, InboundConnection] = {}
         self._subscribers: set[Channel] = set()
@@ -203,6 +208,11 @@ class Peers:
         """
         self._handlers[scope + request_type.__name__] = (request_type, handler)
 
+    def register_on_data_loop(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
+        """Like `register`. `handler` runs on `data_thread`, so it may use only thread-safe state."""
+        self.register(request_type, handler)
+        self._data_request_names.add(request_type.__name__)
+
     def unregister_scope(self, scope: str) -> None:
         for name, (request_type, _) in list(self._handlers.items()):
             if name == scope + request_type.__name__:
@@ -224,6 +234,7 @@ class Peers:
     async def start(self) -> None:
         self._loop = asyncio.get_running_loop()
         listener = self._endpoint.create_listener()
+        self.data_thread = LoopThread("data-loop")
         accepting = self._add_task(start_supervised_task(self._endpoint.accept_channels(listener)))
         accepting.add_done_callback(lambda _: listener.close())
         self._add_task(start_supervised_task(self._exchange_heartbeats()))
@@ -231,6 +242,8 @@ class Peers:
             self._add_task(start_supervised_task(self._measure_round_trips(node_index)))
 
     async def close(self) -> None:
+        if self._tasks:
+            self.data_thread.close()
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -269,10 +282,12 @@ class Peers:
         buffers: Sequence[Buffer] = (),
         scope: str = "",
     ) -> Call[ReplyT]:
-        """Send `request` now. The future fails with `PeerError`, and need not be awaited."""
+        """Send `request` now, from either loop. The future fails with `PeerError`, and need not be awaited."""
         link = self._links.get(node_index)
         call: Call[ReplyT]
-        if node_index == self.node_index:
+        if node_index == self.node_index and type(request).__name__ in self._data_request_names:
+            call = self.data_thread.run_coroutine(self._call_locally(request, buffers, scope))
+        elif node_index == self.node_index:
             call = self._add_task(asyncio.create_task(self._call_locally(request, buffers, scope)))
         elif link and link.is_open and link.heartbeats:
             call = link.start_call(request, reply_type, buffers, scope)
@@ -344,7 +359,7 @@ class Peers:
             if link and link.is_open:
                 link.read_heartbeats(self._silence_limit)
             else:
-                link = self._links[node_index] = _Link(self._loop)
+                link = self._links[node_index] = _Link()
                 self._endpoint.start_thread(node_index, self._run_link, node_index, link)
         except Exception as error:
             self._endpoint.log_failure(node_index, error)
@@ -373,12 +388,16 @@ class Peers:
 
     def _serve_requests(self, channel: Channel) -> None:
         connection_id = secrets.randbits(64)
-        connection = self._inbound[connection_id] = InboundConnection(self._loop, self._handlers)
+        connection = InboundConnection(self._loop, self._handlers, self._find_handler_loop)
+        self._inbound[connection_id] = connection
         try:
             send_buffers(channel, encode_frame(FrameKind.REPLY, connection_id, b""))
             connection.receive_frames(channel)
         finally:
             self._inbound.pop(connection_id, None)
+
+    def _find_handler_loop(self, name: str) -> asyncio.AbstractEventLoop | None:
+        return self.data_thread.loop if name in self._data_request_names else None
 
     def _serve_replies(self, channel: Channel) -> None:
         if connection := self._inbound.pop(receive_frame(channel).call_id, None):

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import queue
+import threading
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
 from typing import Any, TypeAlias
@@ -12,6 +13,7 @@ import structlog
 
 from fedkin.cluster.network.channel import Channel, ChannelGroup
 from fedkin.cluster.network.frames import Frame, FrameKind, encode_frame, receive_frame, send_buffers
+from fedkin.cluster.network.loop_thread import call_on_loop
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Buffer, Bytes
 
@@ -43,11 +45,11 @@ async def run_handler(
 
 
 class _Connection(ChannelGroup):
-    """`send_frames` and `receive_frames` each occupy a thread. The private methods run on `loop`."""
+    """`send_frames` and `receive_frames` each occupy a thread. Frames are sent from any event loop."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self._loop = loop
+        self._send_lock = threading.Lock()
         self._unsent: queue.SimpleQueue[list[Buffer]] = queue.SimpleQueue()
         self._queued_bytes = self._sent_bytes = 0
 
@@ -64,7 +66,7 @@ class _Connection(ChannelGroup):
         with closing(self):
             self.add(channel)
             while True:
-                self._call_on_loop(self._handle_frame, receive_frame(channel))
+                self._dispatch_frame(receive_frame(channel))
 
     def close(self) -> None:
         super().close()
@@ -78,72 +80,93 @@ class _Connection(ChannelGroup):
             self.close()
         if self.is_open:
             buffers = encode_frame(kind, call_id, message, attachments)
-            self._queued_bytes += sum(map(len, buffers))
+            with self._send_lock:
+                self._queued_bytes += sum(map(len, buffers))
             self._unsent.put(buffers)
 
-    def _call_on_loop(self, callback: Callable[..., None], *arguments: object) -> None:
-        with suppress(RuntimeError):  # The event loop is closed.
-            self._loop.call_soon_threadsafe(callback, *arguments)
-
-    def _handle_frame(self, frame: Frame) -> None:
+    def _dispatch_frame(self, frame: Frame) -> None:
+        """Pass `frame` from the receiving thread to its event loop."""
         raise NotImplementedError
 
 
 class OutboundConnection(_Connection):
     """Sends requests to one peer."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        super().__init__(loop)
+    def __init__(self) -> None:
+        super().__init__()
         self._call_ids = itertools.count(1)
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
+        self._calls_lock = threading.Lock()
 
     def start_call(
         self, request: msgspec.Struct, reply_type: Any, attachments: Sequence[Buffer], scope: str = ""
     ) -> asyncio.Future[Any]:
-        """Call it on the event loop, after checking `is_open`."""
-        future, call_id = self._loop.create_future(), next(self._call_ids)
+        """The result belongs to the running event loop."""
+        future = asyncio.get_running_loop().create_future()
         message = msgspec.msgpack.encode((scope + type(request).__name__, request))
+        with self._calls_lock:
+            self._calls[call_id := next(self._call_ids)] = (future, reply_type)
         self._send_frame(FrameKind.REQUEST, call_id, message, attachments)
-        self._calls[call_id] = (future, reply_type)
+        if not self.is_open:
+            self._fail_calls()
         return future
 
     def close(self) -> None:
         super().close()
-        self._call_on_loop(self._fail_calls)
+        self._fail_calls()
 
     def _fail_calls(self) -> None:
-        for future, _ in self._calls.values():
-            if not future.done():
-                future.set_exception(PeerError("the connection was closed"))
-        self._calls.clear()
+        with self._calls_lock:
+            calls, self._calls = self._calls, {}
+        for call_id, call in calls.items():
+            frame = Frame(FrameKind.ERROR, call_id, b"the connection was closed", [])
+            call_on_loop(call[0].get_loop(), _finish_call, *call, frame)
 
-    def _handle_frame(self, frame: Frame) -> None:
-        if frame.call_id not in self._calls:
+    def _dispatch_frame(self, frame: Frame) -> None:
+        with self._calls_lock:
+            call = self._calls.pop(frame.call_id, None)
+        if not call:
             return self.close()
-        future, reply_type = self._calls.pop(frame.call_id)
-        if future.done():
-            return
-        if frame.kind != FrameKind.REPLY:
-            return future.set_exception(PeerError(frame.message.decode(errors="replace")))
-        try:
-            future.set_result((msgspec.msgpack.decode(frame.message, type=reply_type), frame.attachments))
-        except ValueError as error:
-            future.set_exception(PeerError(f"invalid reply: {error}"))
+        call_on_loop(call[0].get_loop(), _finish_call, *call, frame)
+
+
+def _finish_call(future: asyncio.Future[Any], reply_type: Any, frame: Frame) -> None:
+    if future.done():
+        return
+    if frame.kind != FrameKind.REPLY:
+        return future.set_exception(PeerError(frame.message.decode(errors="replace")))
+    try:
+        future.set_result((msgspec.msgpack.decode(frame.message, type=reply_type), frame.attachments))
+    except ValueError as error:
+        future.set_exception(PeerError(f"invalid reply: {error}"))
 
 
 class InboundConnection(_Connection):
-    """Serves the requests of one peer."""
+    """Serves the requests of one peer on `loop`, unless `find_loop` returns another for a request's name."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, handlers: Handlers) -> None:
-        super().__init__(loop)
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        handlers: Handlers,
+        find_loop: Callable[[str], asyncio.AbstractEventLoop | None] = lambda name: None,
+    ) -> None:
+        super().__init__()
+        self._loop = loop
         self._handlers = handlers
+        self._find_loop = find_loop
         self._tasks: set[asyncio.Task[None]] = set()
 
-    def _handle_frame(self, frame: Frame) -> None:
+    def _dispatch_frame(self, frame: Frame) -> None:
+        loop = None
+        with suppress(ValueError, RecursionError):  # `_serve_request` reports it.
+            loop = self._find_loop(_REQUEST_DECODER.decode(frame.message)[0])
+        call_on_loop(loop or self._loop, self._start_request, frame)
+
+    def _start_request(self, frame: Frame) -> None:
         if len(self._tasks) >= MAX_CONCURRENT_REQUESTS:
             self._send_frame(FrameKind.ERROR, frame.call_id, b"too many concurrent requests")
         else:
-            task = self._loop.create_task(self._serve_request(frame))
+            task = asyncio.create_task(self._serve_request(frame))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
 

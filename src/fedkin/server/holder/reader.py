@@ -60,7 +60,7 @@ class UploadReader:
         self._read_old_payloads = read_old_payloads
         # A read that hangs keeps its thread. The default executor must stay free to decode peers' fragments.
         self._executor = ThreadPoolExecutor(thread_name_prefix="fragment-request")
-        context.peers.register(ReadFragments, self._serve_fragments)
+        context.peers.register_on_data_loop(ReadFragments, self._serve_fragments)
 
     async def read_payload(self, upload: Upload) -> Bytes:
         """Raises `UnavailableError` or `UploadLostError`."""

@@ -65,7 +65,7 @@ class PartBlender:
         self._input_bytes = 0
         self._has_released = asyncio.Event()
         self._admission_lock = asyncio.Lock()
-        context.peers.register(BlendParts, self._serve_blends)
+        context.peers.register_on_data_loop(BlendParts, self._serve_blends)
 
     async def _serve_blends(
         self, request: BlendParts, buffers: list[Bytes]

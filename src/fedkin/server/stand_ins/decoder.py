@@ -37,7 +37,7 @@ class SliceDecoder:
         self.cache = PartCache(self._decode_slices, get_max_bytes, batch_slice_bytes=2**22, stream_count=4)
         self._context = context
         self._reader = reader
-        context.peers.register(DecodeParts, self._serve_parts)
+        context.peers.register_on_data_loop(DecodeParts, self._serve_parts)
 
     async def _serve_parts(self, request: DecodeParts, buffers: list[Bytes]) -> FragmentReply:
         items, entries, ranges = request.items, [], []

@@ -50,7 +50,7 @@ Entry: TypeAlias = tuple[_Batch, int]
 
 
 class PartCache(Generic[SourceT]):
-    """Use it on the event loop. The oldest batches are evicted: most of their uploads are superseded."""
+    """Use it on the data loop. The oldest batches are evicted: most of their uploads are superseded."""
 
     def __init__(
         self,

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from prometheus_client import Counter
 
+from fedkin.cluster.network.loop_thread import call_on_loop
 from fedkin.cluster.network.peers import PeerError
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
@@ -40,7 +41,7 @@ _BLENDS = Counter(
 class SliceBlend:
     """One slice of several models, whose parts different nodes blend.
 
-    `own_payloads` has the round's uploads by attempt id. `on_reply` runs on the event loop.
+    `own_payloads` has the round's uploads by attempt id. `on_reply` runs on the data loop.
     """
 
     def __init__(
@@ -99,13 +100,12 @@ class _Task(NamedTuple):
 
 
 class StandIns:
-    """Construct it on the event loop."""
+    """Its coroutines and handlers run on the data loop."""
 
     def __init__(self, context: NodeContext, reader: UploadReader, cache_bytes: int) -> None:
         self._context = context
         self._cache_bytes = cache_bytes
         self._max_bytes = _MIN_CACHE_BYTES
-        self._loop = asyncio.get_running_loop()
         self._blends: asyncio.Queue[SliceBlend] = asyncio.Queue()
         self._blender = PartBlender(context, reader, lambda: self._max_bytes)
         self._caches = (SliceDecoder(context, reader, lambda: self._max_bytes).cache, self._blender.cache)
@@ -120,9 +120,12 @@ class StandIns:
         A round has one request for each slice and federation at a time, which bounds the queue.
         """
         _BLENDS.inc(len(blend.reply.slices))
-        self._loop.call_soon_threadsafe(self._blends.put_nowait, blend)
+        call_on_loop(self._context.peers.data_thread.loop, self._blends.put_nowait, blend)
 
     async def run(self) -> None:
+        await self._context.peers.data_thread.run_coroutine(self._request_blends())
+
+    async def _request_blends(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._limit_caches())
             group.create_task(self._blender.prefetcher.run())
@@ -138,7 +141,7 @@ class StandIns:
     async def _limit_caches(self) -> None:
         """One node can have the whole slice of small models, and a prefetch uses half of its cache."""
         while True:
-            runtimes = self._context.registry.runtimes.values()
+            runtimes = list(self._context.registry.runtimes.values())
             slice_bytes = (
                 sum(each.latest_count * each.schema.size_bytes for each in runtimes)
                 // self._context.grid.slice_count
