@@ -76,11 +76,13 @@ def is_store_full(store, original=FragmentStore.is_full.fget):
     return has_fault("fill_disk") or original(store)
 
 
-def read_records(*arguments, original=fragments_module.read_records):
+def read_records(segments, *arguments, original=fragments_module.read_records):
     while has_fault("freeze_reads"):
         time.sleep(0.01)
     has_error = has_fault("fail_reads")
-    return (False, has_error) if has_error or has_fault("corrupt_reads") else original(*arguments)
+    if has_error or has_fault("corrupt_reads"):
+        return False, np.full(len(segments), has_error)
+    return original(segments, *arguments)
 
 
 def append_batch(*arguments, original=FragmentStore._append_batch):

@@ -8,6 +8,7 @@ import time
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from fedkin.server.maintenance.scrubbing import scrub_fragments
@@ -237,8 +238,10 @@ def test_purge_waits_for_a_segment_that_is_temporarily_absent(
 
 
 def test_repair_goes_to_a_new_segment_but_repeated_errors_create_no_more(tmp_path, monkeypatch):
-    def read_records(segment, *arguments, original=fragments_module.read_records):
-        return (False, True) if segment.number in failing_numbers else original(segment, *arguments)
+    def read_records(segments, *arguments, original=fragments_module.read_records):
+        is_failing = np.array([each.number in failing_numbers for each in segments])
+        is_intact, has_error = original(segments, *arguments)
+        return is_intact & ~is_failing, has_error | is_failing
 
     monkeypatch.setattr(fragments_module, "read_records", read_records)
     with closing(open_store(tmp_path)) as store:

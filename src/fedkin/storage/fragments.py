@@ -1,5 +1,6 @@
 """The durable store of one node's fragments, in append-only segment files."""
 
+import itertools
 import math
 import threading
 import time
@@ -30,6 +31,8 @@ from fedkin.storage.unreadable import READ_ERROR_TIMEOUT_S, UnreadableRecords
 
 READER_THREAD_COUNT = 8
 _RECOVERY_BATCH_BYTES = 16 * 2**20
+_MAX_CALL_RECORD_COUNT = 32
+"""A slow disk shows its progress after this many reads of a thread."""
 
 _logger = structlog.get_logger()
 
@@ -253,24 +256,28 @@ class FragmentStore:
 
     def _read_group(self, entries: Entries, fragments: Fragments, indexes: Integers) -> None:
         """Read `indexes`, which are sorted by segment, and clear the sizes of those that fail."""
-        numbers, starts = np.unique(entries["segment"][indexes], return_index=True)
-        offsets, addresses = entries["offset"].astype(np.int64), fragments.addresses
-        for number, run in zip(numbers.tolist(), np.split(indexes, starts[1:]), strict=False):
-            segment: Segment | None = self.segments.get(number, (None,))[0]
-            self._read_start_times.append(started_at := time.monotonic())
-            try:
-                is_intact, has_error = (
-                    read_records(segment, offsets[run], fragments.sizes[run], addresses[run])
-                    if segment
-                    else (0, False)
-                )
-            finally:
-                self._read_start_times.remove(started_at)
-                self._read_finished_at = time.monotonic()
-            fragments.sizes[run] *= is_intact
-            if has_error:
-                self._last_failing_number = max(self._last_failing_number, number)
-                self.unreadable.record_read_error(number)
+        for start in range(0, len(indexes), _MAX_CALL_RECORD_COUNT):
+            self._read_run(entries, fragments, indexes[start : start + _MAX_CALL_RECORD_COUNT])
+
+    def _read_run(self, entries: Entries, fragments: Fragments, indexes: Integers) -> None:
+        found = [self.segments.get(number) for number in entries["segment"][indexes].tolist()]
+        is_found = np.array(list(map(bool, found)), bool)
+        fragments.sizes[indexes] *= is_found
+        if not len(indexes := indexes[is_found]):
+            return
+        columns = entries["offset"][indexes].astype(np.int64), fragments.sizes[indexes]
+        self._read_start_times.append(started_at := time.monotonic())
+        try:
+            is_intact, has_error = read_records(
+                [each[0] for each in found if each], *columns, fragments.addresses[indexes]
+            )
+        finally:
+            self._read_start_times.remove(started_at)
+            self._read_finished_at = time.monotonic()
+        fragments.sizes[indexes] *= is_intact
+        for number in set(itertools.compress(entries["segment"][indexes].tolist(), has_error.tolist())):
+            self._last_failing_number = max(self._last_failing_number, number)
+            self.unreadable.record_read_error(number)
 
 
 def _load_entries(segment: Segment) -> tuple[Entries, bool]:

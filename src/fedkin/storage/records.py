@@ -1,13 +1,16 @@
 """Writes and reads the records of segments as arrays, with no Python for each one."""
 
 import errno
+import itertools
 import os
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numba
 import numpy as np
 from numba import types
 
+from fedkin.compiled import libc
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.compiled.memory import (
     BLOCK_BYTES,
@@ -39,6 +42,10 @@ _FRAGMENT_CHECKSUM_OFFSET = _FIELD_OFFSETS["fragment_checksum"]
 _SIZE_WORD, _KEY_WORD = _FIELD_OFFSETS["size"] // 4, _FIELD_OFFSETS["key"] // 4
 _MAGIC_WORD = int.from_bytes(RECORD_MAGIC, "little")
 _read_range: Any = types.ExternalFunction("pread", types.intp(types.intc, types.intp, types.intp, types.intp))
+_open_file: Any = types.ExternalFunction("open", types.intc(types.intp, types.intc))
+_READ_FLAGS = os.O_RDONLY | os.O_DIRECT | os.O_CLOEXEC
+_INVALID, _INTACT, _READ_FAILED, _OPEN_FAILED = range(4)
+"""The states of a read."""
 
 
 class Fragments(NamedTuple):
@@ -98,19 +105,33 @@ def allocate_fragments(offsets: Integers, sizes: Integers) -> Fragments:
 
 
 def read_records(
-    segment: Segment, offsets: Integers, sizes: Integers, addresses: Integers
-) -> tuple[Any, bool]:
-    """Read fragments to the `addresses` of `allocate_fragments`.
+    segments: Sequence[Segment], offsets: Integers, sizes: Integers, addresses: Integers
+) -> tuple[Any, Any]:
+    """Read fragments to the `addresses` of `allocate_fragments`, with one release of the GIL.
 
-    Return whether each one is intact, and whether a read has failed. A missing file is no failed read.
+    `segments` has the segment of each, and equal ones are adjacent. Return for each whether it is intact, and
+    whether its read has failed. A missing file is no failed read.
     """
+    starts = [row for row, each in enumerate(segments) if not row or each is not segments[row - 1]]
+    runs, states = list(itertools.pairwise([*starts, len(segments)])), np.empty(len(segments), np.uint8)
+    paths = [np.frombuffer(os.fsencode(segments[start].path) + b"\0", np.uint8) for start in starts]
+    rows = [(get_address(path), segments[run[0]].salt, *run) for path, run in zip(paths, runs, strict=True)]
+    _read_files(np.array(rows, np.int64).reshape(-1, 4), offsets, sizes, addresses, states)
+    for start, end in runs:
+        if states[start] == _OPEN_FAILED:
+            _retry_file(segments[start], *(each[start:end] for each in (offsets, sizes, addresses, states)))
+    return states == _INTACT, states == _READ_FAILED
+
+
+def _retry_file(segment: Segment, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes) -> None:
+    """A kernel cannot tell why `open` has failed, and `open_direct` handles some of the causes."""
     try:
         descriptor = open_direct(segment.path, os.O_RDONLY)
     except OSError as error:
-        return np.zeros(len(offsets), bool), error.errno != errno.ENOENT
+        states[:] = _INVALID if error.errno == errno.ENOENT else _READ_FAILED
+        return
     try:
-        is_intact, has_error = _read_records(descriptor, segment.salt, offsets, sizes, addresses)
-        return is_intact, has_error
+        _read_records(descriptor, segment.salt, offsets, sizes, addresses, states)
     finally:
         os.close(descriptor)
 
@@ -171,20 +192,37 @@ def _seal_headers(
     return entries
 
 
-@numba.njit((types.intc, types.int64, INTEGERS, INTEGERS, INTEGERS), nogil=True, cache=IS_CACHE_WRITABLE)
-def _read_records(descriptor: int, salt: int, offsets: Integers, sizes: Integers, addresses: Integers) -> Any:
+@numba.njit(
+    (types.intc, types.int64, INTEGERS, INTEGERS, INTEGERS, types.uint8[::1]), nogil=True, cache=IS_CACHE_WRITABLE
+)
+def _read_records(
+    descriptor: int, salt: int, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes
+) -> None:
     """Each record has its own read, so that a bad sector does not count against those beside it."""
-    is_intact, has_error = np.zeros(len(offsets), np.bool_), False
     for index, offset in enumerate(offsets):
         header, margin = addresses[index] - HEADER_BYTES, offset % BLOCK_BYTES
         end = margin + HEADER_BYTES + sizes[index]
         read_bytes = _read_range(descriptor, header - margin, end + -end % BLOCK_BYTES, offset - margin)
-        has_error |= read_bytes < 0
-        is_intact[index] = (
+        is_intact = (
             read_bytes >= end
             and compute_checksum(header, _CHECKED_HEADER_BYTES, salt + offset)
             == load_scalar(header + _CHECKED_HEADER_BYTES, np.uint64)
             and compute_checksum(addresses[index], sizes[index], 0)
             == load_scalar(header + _FRAGMENT_CHECKSUM_OFFSET, np.uint64)
         )
-    return is_intact, has_error
+        states[index] = _READ_FAILED if read_bytes < 0 else _INTACT if is_intact else _INVALID
+
+
+@numba.njit(
+    (types.int64[:, ::1], INTEGERS, INTEGERS, INTEGERS, types.uint8[::1]), nogil=True, cache=IS_CACHE_WRITABLE
+)
+def _read_files(files: Integers, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes) -> None:
+    """A row of `files` has the address of a path, the segment's salt, and the range of its records."""
+    for file in files:
+        run = slice(file[2], file[3])
+        descriptor = _open_file(file[0], _READ_FLAGS)
+        if descriptor < 0:
+            states[run] = _OPEN_FAILED
+        else:
+            _read_records(descriptor, file[1], offsets[run], sizes[run], addresses[run], states[run])
+            libc.close(descriptor)
