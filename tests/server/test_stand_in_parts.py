@@ -70,7 +70,7 @@ class Source:
 
     async def read_values(self, values, node=0):
         entries = self.cache.request_entries(PART, [bytes([each]) for each in values], lambda _: node)
-        addresses = await wait_for_addresses(entries)
+        addresses = np.array(await wait_for_addresses(entries))
         _, (data,) = create_fragment_reply(addresses, PART.size * (addresses > 0))
         return data[:: PART.size].tolist()
 

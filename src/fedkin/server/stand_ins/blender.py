@@ -2,23 +2,25 @@
 
 import asyncio
 import functools
+import itertools
+import operator
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 import msgspec
 import numpy as np
 
-from fedkin.attention.blend import blend_rows
+from fedkin.attention.blend import create_blend_program
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES
 from fedkin.cluster.network.peers import PeerError
-from fedkin.compiled.memory import Integers, get_row_addresses
+from fedkin.compiled.memory import get_address
 from fedkin.ledger.placement.grid import Grid
 from fedkin.ledger.placement.keys import KEY_BYTES
 from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.reader import UploadReader
-from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.stand_ins.decoder import DecodeParts, find_configuration
+from fedkin.server.stand_ins.kernel import blend_ranges
 from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
 from fedkin.server.stand_ins.parts import Part, assign_buckets
 from fedkin.server.stand_ins.prefetch import Prefetcher
@@ -88,10 +90,7 @@ class PartBlender:
             ]
             self.cache.evict_batches()
             addresses = [await wait_for_addresses(each) for each in entries]
-            results = await run_kernel(
-                input_bytes, list, map(_blend_part, blends, schemas, addresses, entries)
-            )
-        return [states for states, _ in results], [output for _, output in results]
+            return await asyncio.to_thread(_blend_parts, blends, schemas, addresses, entries)
 
     def _find_schema(self, blend: PartBlend) -> Schema | None:
         """Return None for a federation or shape that this node does not know yet, or any more."""
@@ -152,18 +151,31 @@ def list_stand_ins(context: NodeContext, grid: Grid) -> frozenset[int]:
     return frozenset([node for node, status in statuses.items() if not status.is_partitioned] or statuses)
 
 
-def _blend_part(
-    blend: PartBlend, schema: Schema | None, addresses: Integers, entries: list[Entry]
-) -> tuple[bytes, Bytes]:
-    """Return the missing inputs, and a row for each model that lacks none. `entries` own the `addresses`."""
-    part, counts = blend.part, np.array(blend.input_counts)
-    if not schema:
-        return b"\1" * sum(blend.input_counts), np.empty(0, np.uint8)
-    is_input = np.arange(counts.max()) < counts[:, None]
-    address_rows, weight_rows = np.ones(is_input.shape, np.uintp), np.zeros(is_input.shape)
-    address_rows[is_input], weight_rows[is_input] = addresses, np.frombuffer(blend.weights)
-    rows = np.flatnonzero(address_rows.all(axis=1))
-    output = np.empty((len(rows), part.size), np.uint8)
-    start, outputs = part.slice_index * part.slice_size + part.start, get_row_addresses(output).view(np.uintp)
-    blend_rows(schema, start, part.size, address_rows[rows], weight_rows[rows], counts[rows], outputs)
-    return (addresses == 0).tobytes(), output.reshape(-1)
+def _blend_parts(
+    blends: list[PartBlend], schemas: list[Schema | None], addresses: list[list[int]], entries: list[list[Entry]]
+) -> tuple[list[bytes], list[Bytes]]:
+    """Return by blend the missing inputs, and a row for each model that lacks none.
+
+    `entries` own the `addresses`. Lists are used, since NumPy releases the GIL for each large array.
+    """
+    states, outputs, programs = [], [], []
+    rows, inputs, weights = list[tuple[int, int, int, int]](), list[int](), bytearray()
+    for blend, schema, sources in zip(blends, schemas, addresses, strict=True):
+        part, sources = blend.part, sources or [0] * sum(blend.input_counts)
+        ranges = itertools.pairwise(itertools.accumulate(blend.input_counts, initial=0))
+        complete_ranges = [(start, end) for start, end in ranges if all(sources[start:end])]
+        states.append(bytes(map(operator.not_, sources)))
+        outputs.append(output := np.empty(len(complete_ranges) * part.size, np.uint8))
+        if schema:
+            offset, output_address = part.slice_index * part.slice_size + part.start, get_address(output)
+            programs.append(program := create_blend_program(schema, offset, part.size))
+            program_address, first = program.ctypes.data, len(inputs)
+            rows += [
+                (program_address, output_address + row * part.size, first + start, first + end)
+                for row, (start, end) in enumerate(complete_ranges)
+            ]
+            inputs += sources
+            weights += blend.weights
+    if rows:
+        blend_ranges(np.array(rows), np.array(inputs, np.uintp), np.frombuffer(weights))
+    return states, outputs

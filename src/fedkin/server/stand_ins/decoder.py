@@ -1,5 +1,6 @@
 """Decodes the lost slice of this node's share of the uploads, once for all nodes that blend a part of it."""
 
+import asyncio
 import itertools
 from collections.abc import Callable
 from operator import itemgetter
@@ -10,12 +11,13 @@ from prometheus_client import Counter
 
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES
 from fedkin.cluster.network.peers import PeerError
+from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE
 from fedkin.ledger.placement.keys import KEY_BYTES, create_keys
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.reader import FragmentReply, UploadReader, create_fragment_reply
-from fedkin.server.stand_ins.part_cache import Item, PartCache, wait_for_addresses
+from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
 from fedkin.server.stand_ins.parts import create_whole_slice
 from fedkin.server.state.context import NodeContext
 from fedkin.storage.key_table import KEY_DTYPE
@@ -53,9 +55,9 @@ class SliceDecoder:
             whole = create_whole_slice(*source, part.symbol_size)
             entries += self.cache.request_entries(whole, attempt_ids, lambda _, source=source: source)  # type: ignore[misc]
             ranges += [(part.start, part.size)] * len(attempt_ids)
-        addresses = await wait_for_addresses(entries)
+        addresses = np.array(await wait_for_addresses(entries), np.int64)
         starts, sizes = np.array(ranges, np.int64).reshape(-1, 2).T
-        return create_fragment_reply(addresses + starts, sizes * (addresses != 0))
+        return await asyncio.to_thread(_copy_parts, addresses + starts, sizes * (addresses != 0), entries)
 
     async def _decode_slices(self, source: tuple[int, int], items: list[Item]) -> Fragments:
         configuration, first = find_configuration(self._context, *source), source[1] * SYMBOLS_PER_SLICE
@@ -69,6 +71,11 @@ class SliceDecoder:
         )
         _DECODES.inc(int(np.count_nonzero(slices.sizes)))
         return slices
+
+
+def _copy_parts(addresses: Integers, sizes: Integers, entries: list[Entry]) -> FragmentReply:
+    """`entries` own the `addresses`, also if the request is cancelled."""
+    return create_fragment_reply(addresses, sizes)
 
 
 def find_configuration(context: NodeContext, layout_tag: int, slice_index: int) -> Configuration:

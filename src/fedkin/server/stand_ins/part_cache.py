@@ -11,7 +11,6 @@ from typing import Generic, TypeAlias, TypeVar
 import numpy as np
 
 from fedkin.cluster.network.peers import PeerError
-from fedkin.compiled.memory import Integers
 from fedkin.protocol.schema import Bytes
 from fedkin.protocol.supervision import start_supervised_task
 from fedkin.server.holder.symbols import create_packed_fragments
@@ -142,8 +141,12 @@ class PartCache(Generic[SourceT]):
                 del self._entries[item]
 
 
-async def wait_for_addresses(entries: list[Entry]) -> Integers:
-    """Return the address of each entry's bytes, or 0 if they could not be loaded."""
+async def wait_for_entries(entries: list[Entry]) -> None:
     for batch in {batch for batch, _ in entries if not batch.addresses}:
         await batch.is_finished.wait()
-    return np.array([batch.addresses[index] for batch, index in entries], np.int64)
+
+
+async def wait_for_addresses(entries: list[Entry]) -> list[int]:
+    """Return the address of each entry's bytes, or 0 if they could not be loaded."""
+    await wait_for_entries(entries)
+    return [batch.addresses[index] for batch, index in entries]

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fedkin.server.stand_ins.part_cache import ENTRY_BYTES, Entry, wait_for_addresses
+from fedkin.server.stand_ins.part_cache import ENTRY_BYTES, Entry, wait_for_entries
 from fedkin.server.stand_ins.parts import Part
 from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -83,10 +83,10 @@ class Prefetcher:
                 step += (entries := self._request_entries(part, attempt_ids[start : start + count]))
                 step_bytes += len(entries) * part.slice_size
                 if len(step) >= count or step_bytes >= _STEP_SLICE_BYTES:
-                    await wait_for_addresses(previous_step)
+                    await wait_for_entries(previous_step)
                     await asyncio.sleep(0)
                     previous_step, step, step_bytes = step, [], 0
-        await wait_for_addresses(previous_step)
+        await wait_for_entries(previous_step)
 
     def _list_needed_parts(self) -> list[tuple[tuple[int, int, Part], _Progress]]:
         """Forget the others. Holders that are slow or decline cause no prefetch."""

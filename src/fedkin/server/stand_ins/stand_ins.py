@@ -61,14 +61,13 @@ class SliceBlend:
         )
         self.input_bytes = len(rows.inputs) * codec.payload_size
         self.reply = BlendReply(
-            np.zeros(len(rows.inputs), np.uint8),
+            np.frombuffer(bytearray(len(rows.inputs)), np.uint8),
             np.empty((len(rows.input_counts), codec.slice_size), np.uint8),
         )
         own_ids = list(own_payloads.keys() & rows.inputs["key"].tolist())
-        self._own_slices = np.zeros((len(own_ids), codec.slice_size), np.uint8)
-        for row, attempt_id in zip(self._own_slices, own_ids, strict=True):
-            data = own_payloads[attempt_id][slice_index * codec.slice_size :][: codec.slice_size]
-            row[: len(data)] = data
+        start = slice_index * codec.slice_size
+        self._own_slices = [own_payloads[each].data[start : start + codec.slice_size] for each in own_ids]
+        """The last slices of a payload can be short, or empty."""
         self._fields = (
             rows.input_counts.tolist(),
             rows.inputs["key"].tobytes(),
@@ -79,15 +78,19 @@ class SliceBlend:
         self._on_reply = on_reply
         self._open_count = len(self.parts)
 
-    def create_request(self, part: Part) -> tuple[PartBlend, Bytes]:
+    def create_request(self, part: Part) -> tuple[PartBlend, bytes]:
         request = PartBlend(self.federation_id, part, *self._fields, self._shape_index)
-        return request, self._own_slices[:, part.start : part.end].ravel()
+        own_parts = [bytes(each[part.start : part.end]).ljust(part.size, b"\0") for each in self._own_slices]
+        return request, b"".join(own_parts)
 
     def finish_part(self, part: Part, states: Bytes, data: Bytes) -> None:
-        self.reply.slices[self._rows.list_complete_rows(states), part.start : part.end] = data.reshape(
-            -1, part.size
-        )
-        self.reply.states[states != 0] = InputState.MISSING
+        """It copies with `memoryview`, since NumPy would release the GIL for each part."""
+        rows, target, source = self._rows.list_complete_rows(states), self.reply.slices.reshape(-1).data, data.data
+        for index, row in enumerate(rows):
+            start = row * part.slice_size + part.start
+            target[start : start + part.size] = source[index * part.size : (index + 1) * part.size]
+        if len(rows) < len(self.reply.slices):
+            self.reply.states[states != 0] = InputState.MISSING
         self._open_count -= 1
         if not self._open_count:
             self._on_reply(self.reply)
