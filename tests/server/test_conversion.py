@@ -59,6 +59,7 @@ class Cluster:
             node_index=index,
             cross_zone_nodes=(),
             register=node.handlers.__setitem__,
+            register_on_data_loop=node.handlers.__setitem__,
             start_call=self.start_call,
             is_alive=self.nodes.__contains__,
             get_serving_nodes=lambda: {

@@ -358,7 +358,10 @@ def test_temporary_read_error_at_the_start_keeps_the_larger_of_two_fragments(tmp
         write_fragments(store, [1], 2**16)
         write_fragments(store, [1], 128)
     with monkeypatch.context() as patch:
-        patch.setattr("fedkin.storage.fragments.read_records", lambda segments, *_: (False, np.ones(len(segments), bool)))
+        patch.setattr(
+            "fedkin.storage.fragments.read_records",
+            lambda segments, *_: (False, np.ones(len(segments), bool)),
+        )
         store = open_store(tmp_path)
     with closing(store):
         assert compact_segments(store)

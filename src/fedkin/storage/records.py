@@ -123,7 +123,9 @@ def read_records(
     return states == _INTACT, states == _READ_FAILED
 
 
-def _retry_file(segment: Segment, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes) -> None:
+def _retry_file(
+    segment: Segment, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes
+) -> None:
     """A kernel cannot tell why `open` has failed, and `open_direct` handles some of the causes."""
     try:
         descriptor = open_direct(segment.path, os.O_RDONLY)
@@ -193,7 +195,9 @@ def _seal_headers(
 
 
 @numba.njit(
-    (types.intc, types.int64, INTEGERS, INTEGERS, INTEGERS, types.uint8[::1]), nogil=True, cache=IS_CACHE_WRITABLE
+    (types.intc, types.int64, INTEGERS, INTEGERS, INTEGERS, types.uint8[::1]),
+    nogil=True,
+    cache=IS_CACHE_WRITABLE,
 )
 def _read_records(
     descriptor: int, salt: int, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes
@@ -216,7 +220,9 @@ def _read_records(
 @numba.njit(
     (types.int64[:, ::1], INTEGERS, INTEGERS, INTEGERS, types.uint8[::1]), nogil=True, cache=IS_CACHE_WRITABLE
 )
-def _read_files(files: Integers, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes) -> None:
+def _read_files(
+    files: Integers, offsets: Integers, sizes: Integers, addresses: Integers, states: Bytes
+) -> None:
     """A row of `files` has the address of a path, the segment's salt, and the range of its records."""
     for file in files:
         run = slice(file[2], file[3])

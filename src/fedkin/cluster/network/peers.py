@@ -144,7 +144,7 @@ class _Link(OutboundConnection):
 
 class Peers:
     data_thread: LoopThread
-    """The *data loop*, from `start` to `close`. It serves fragments, however many clients delay the main loop."""
+    """The *data loop*, from `start` to `close`. It serves fragments while clients delay the main loop."""
 
     def __init__(self, config: NodeConfig) -> None:
         self.node_index = config.node_index

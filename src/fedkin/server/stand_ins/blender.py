@@ -152,7 +152,10 @@ def list_stand_ins(context: NodeContext, grid: Grid) -> frozenset[int]:
 
 
 def _blend_parts(
-    blends: list[PartBlend], schemas: list[Schema | None], addresses: list[list[int]], entries: list[list[Entry]]
+    blends: list[PartBlend],
+    schemas: list[Schema | None],
+    addresses: list[list[int]],
+    entries: list[list[Entry]],
 ) -> tuple[list[bytes], list[Bytes]]:
     """Return by blend the missing inputs, and a row for each model that lacks none.
 

@@ -85,7 +85,11 @@ class SliceBlend:
 
     def finish_part(self, part: Part, states: Bytes, data: Bytes) -> None:
         """It copies with `memoryview`, since NumPy would release the GIL for each part."""
-        rows, target, source = self._rows.list_complete_rows(states), self.reply.slices.reshape(-1).data, data.data
+        rows, target, source = (
+            self._rows.list_complete_rows(states),
+            self.reply.slices.reshape(-1).data,
+            data.data,
+        )
         for index, row in enumerate(rows):
             start = row * part.slice_size + part.start
             target[start : start + part.size] = source[index * part.size : (index + 1) * part.size]
