@@ -119,7 +119,8 @@ def read_records(
     _read_files(np.array(rows, np.int64).reshape(-1, 4), offsets, sizes, addresses, states)
     for start, end in runs:
         if states[start] == _OPEN_FAILED:
-            _retry_file(segments[start], *(each[start:end] for each in (offsets, sizes, addresses, states)))
+            run = slice(start, end)
+            _retry_file(segments[start], offsets[run], sizes[run], addresses[run], states[run])
     return states == _INTACT, states == _READ_FAILED
 
 

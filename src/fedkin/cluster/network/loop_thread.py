@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -18,7 +18,8 @@ class LoopThread:
         self.loop.set_exception_handler(self._forward_error)
         self._parent_loop = asyncio.get_running_loop()
         self._is_closed = asyncio.Event()
-        threading.Thread(target=self._run_loop, name=name, daemon=True).start()
+        self._thread = threading.Thread(target=self._run_loop, name=name, daemon=True)
+        self._thread.start()
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Future[ResultT]:
         """Run `coroutine` on this thread. The result belongs to the caller's loop, and cancels it."""
@@ -26,9 +27,10 @@ class LoopThread:
             return asyncio.create_task(coroutine)
         return asyncio.wrap_future(asyncio.run_coroutine_threadsafe(coroutine, self.loop))
 
-    def close(self) -> None:
+    async def close(self) -> None:
         """Cancel the loop's tasks, and end the thread after them."""
         call_on_loop(self.loop, self._is_closed.set)
+        await asyncio.to_thread(self._thread.join)
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
@@ -38,7 +40,7 @@ class LoopThread:
         call_on_loop(self._parent_loop, self._parent_loop.call_exception_handler, context)
 
 
-def call_on_loop(loop: asyncio.AbstractEventLoop, callback: Any, *arguments: object) -> None:
+def call_on_loop(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object) -> None:
     """Any thread may call it. It does nothing if `loop` is closed."""
     with suppress(RuntimeError):
         loop.call_soon_threadsafe(callback, *arguments)

@@ -242,13 +242,14 @@ class Peers:
             self._add_task(start_supervised_task(self._measure_round_trips(node_index)))
 
     async def close(self) -> None:
-        if self._tasks:
-            self.data_thread.close()
+        is_started = bool(self._tasks)
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         for link in self._links.values():
             link.close()
+        if is_started:
+            await self.data_thread.close()
 
     def is_alive(self, node_index: int) -> bool:
         return self.get_status(node_index) is not None
@@ -282,7 +283,7 @@ class Peers:
         buffers: Sequence[Buffer] = (),
         scope: str = "",
     ) -> Call[ReplyT]:
-        """Send `request` now, from either loop. The future fails with `PeerError`, and need not be awaited."""
+        """Send `request` now, from any loop. The future fails with `PeerError`, and need not be awaited."""
         link = self._links.get(node_index)
         call: Call[ReplyT]
         if node_index == self.node_index and type(request).__name__ in self._data_request_names:
