@@ -87,6 +87,20 @@ async def test_connections_keep_no_buffer_of_a_finished_call_and_no_thread_after
     await wait_until(lambda: not any(thread.name == "peer-channel" for thread in threading.enumerate()))
 
 
+async def test_data_loops_call_each_other_while_the_main_loop_is_blocked(configs):
+    async def call_both_nodes(node):
+        return [(await node.start_call(index, Echo(index), int))[0] for index in (0, 1)]
+
+    async with start_peers(configs) as nodes:
+        for node in nodes:
+            node.register_on_data_loop(Echo, echo_request)
+        await wait_until(lambda: nodes[0].is_alive(1))
+        replies = asyncio.run_coroutine_threadsafe(call_both_nodes(nodes[0]), nodes[0].data_thread.loop)
+        assert replies.result(60) == [0, 1]
+        assert await call_both_nodes(nodes[0]) == [0, 1]
+    assert not any(thread.name == "data-loop" for thread in threading.enumerate())
+
+
 async def test_call_fails_instead_of_queueing_past_the_limit(configs, monkeypatch):
     async with start_peers(configs) as (first, _):
         await wait_until(lambda: first.is_alive(1))

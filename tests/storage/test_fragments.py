@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -22,7 +23,7 @@ from fedkin.server.holder.inbox import Inbox
 from fedkin.server.maintenance.scrubbing import scrub_fragments
 from fedkin.storage.compaction import compact_segments
 from fedkin.storage.errors import DiskFullError, StoreClosedError
-from fedkin.storage.records import RecordBatch
+from fedkin.storage.records import _OPEN_FAILED, RecordBatch, read_records
 from fedkin.testing.node_process import wait_until
 from tests.server.test_inbox import count_queued_frames
 from tests.storage.stores import (
@@ -320,6 +321,23 @@ def test_file_system_without_direct_io_is_supported(store, monkeypatch):
     monkeypatch.setattr(os, "open", open_without_direct_io)
     write_fragments(store, range(3))
     assert read_all(store) == {number: create_fragment(number) for number in range(3)}
+
+
+def test_segments_that_the_kernel_cannot_open_are_opened_again(store, monkeypatch):
+    for number in range(3):
+        write_fragments(store, [number])
+        store.seal_segment()
+    monkeypatch.setattr("fedkin.storage.records._read_files", lambda *arrays: arrays[-1].fill(_OPEN_FAILED))
+    assert read_all(store) == {number: create_fragment(number) for number in range(3)}
+
+
+def test_fragments_of_many_segments_are_read_in_one_call(store, monkeypatch):
+    for number in range(5):
+        write_fragments(store, [2 * number, 2 * number + 1])
+        store.seal_segment()
+    monkeypatch.setattr("fedkin.storage.fragments.read_records", read := Mock(wraps=read_records))
+    assert store.read_fragments(create_keys([9, 0, 4, 5, 2, 7]), thread_count=1).sizes.all()
+    assert read.call_count == 1
 
 
 def test_lack_of_file_descriptors_refuses_writes_without_stopping_the_store(store, monkeypatch):

@@ -40,7 +40,9 @@ class LoopThread:
         call_on_loop(self._parent_loop, self._parent_loop.call_exception_handler, context)
 
 
-def call_on_loop(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object) -> None:
+def call_on_loop(
+    loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object
+) -> None:
     """Any thread may call it. It does nothing if `loop` is closed."""
     with suppress(RuntimeError):
         loop.call_soon_threadsafe(callback, *arguments)
