@@ -50,3 +50,8 @@ Other machines of the same kind, whose hosts took up to 4.3 cores. One run each.
 The collapse has ended: 4 verdicts of "unreachable" instead of 5,778 in a longer run, and about 200 threads on a node instead of 1,475. **Every goal on these machines is still missed,** and the throughput is that of 0.4.0.
 I had expected the cheaper sync path to show here. It did on five nodes, but on 15 the fixed cost of a round, which every node pays, and the waits for the GIL on stolen cores set the limit.
 Release 0.4.0 was not run on the same machines. The first run wasted three minutes on a second preload, and nine on generators without a time limit.
+
+## Third question: five machines
+
+Does the Fenlow burst have a p99 of 0.3 s on five machines of 4 cores while one fails, and what do those machines serve beside release 0.4.0?
+One machine cannot answer that: its five nodes share one disk, whose write rate is their limit, and have no links. The smallest cluster is the load's five machines and two generators of 8 cores.
