@@ -1,5 +1,6 @@
 """Requests that need no body or no blend, and what is charged for them."""
 
+import math
 import random
 import socket
 import sys
@@ -9,7 +10,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.server.http.steering import choose_redirect_target
+from fedkin.server.http.steering import choose_redirect_target, decay_delays
 from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -109,6 +110,20 @@ def test_redirected_share_rises_with_the_excess_and_is_spread(own_delay_s, expec
     assert [targets.count(index) / 1000 for index in (1, 2, 3)] == pytest.approx(
         [expected_share] * 3, abs=0.07
     )
+
+
+def test_idle_node_gets_redirects_although_most_nodes_are_slow():
+    delays_s, generator = {0: 2.0, 1: 0.3, 2: 2.0, 3: 2.0, 4: math.inf}, random.Random(0)
+    assert {choose_redirect_target(delays_s, 0, generator) for _ in range(100)} == {None, 1}
+
+
+def test_delay_for_steering_rises_at_once_and_falls_slowly():
+    previous_s = {0: 0.1, 1: 2.0, 2: math.inf, 3: 1.0}
+    delays_s = decay_delays(previous_s, current_s := {0: 3.0, 1: 0.0, 2: 0.2, 4: 0.5})
+    assert delays_s == pytest.approx(current_s | {1: 1.9})
+    for _ in range(200):
+        delays_s = decay_delays(delays_s, current_s)
+    assert delays_s == pytest.approx(current_s, abs=0.001)
 
 
 def test_upload_is_applied_if_the_client_disconnects_before_the_node_reads_it():

@@ -22,6 +22,7 @@ def create_application(delays_s):
     node.config.configure_mock(max_admitted_bytes=2**30, client_rate_per_s=1e9, client_upload_bytes_per_day=1)
     node.context.registry.runtimes, node.context.ledger_lag_s = {}, 0.0
     application = Application(node, 1, 4096)
+    application._steering_delays_s = delays_s
 
     async def receive_upload(request):
         await request.receive_body(None, 1)

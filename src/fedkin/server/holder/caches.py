@@ -63,6 +63,8 @@ class SliceCaches:
         self.cache = SliceCache(self.max_bytes)
         self.needs_warming = True
         """Whether latest uploads may have reached the disk without passing through the cache."""
+        self.unwarmed_names: set[str] = set()
+        """The same for single federations. Use it on the event loop."""
         self.shortfall_bytes = 0
         self._context = context
         self._formats = WeakKeyDictionary[FederationRuntime, dict[tuple[int, ...], SliceFormat]]()
@@ -122,15 +124,16 @@ class SliceCaches:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._limit_size())
             while True:
-                if self.needs_warming:
-                    self.needs_warming = False
+                if self.needs_warming or self.unwarmed_names:
+                    names = None if self.needs_warming else self.unwarmed_names
+                    self.needs_warming, self.unwarmed_names = False, set()
                     for configuration in self.list_configurations():
-                        await self.warm_layout(configuration)
+                        await self.warm_layout(configuration, names)
                 await asyncio.sleep(FAILURE_TIMEOUT_S)
 
-    async def warm_layout(self, configuration: Configuration) -> None:
-        """Load this node's slice of all latest uploads, as far as they fit."""
-        for batch in await asyncio.to_thread(self._list_uncached, configuration):
+    async def warm_layout(self, configuration: Configuration, names: set[str] | None = None) -> None:
+        """Load this node's slice of the latest uploads as far as they fit, by default of all federations."""
+        for batch in await asyncio.to_thread(self._list_uncached, configuration, names):
             await asyncio.to_thread(self._warm_slices, *batch)
 
     def update_target(self) -> bool:
@@ -211,11 +214,13 @@ class SliceCaches:
         is_known &= ids[groups] == entries["federation_id"]
         return is_known, (positions == latest) | (positions > latest) & (positions >= horizon)
 
-    def _list_uncached(self, configuration: Configuration) -> list[tuple[int, SliceFormat, Uploads]]:
+    def _list_uncached(
+        self, configuration: Configuration, names: set[str] | None
+    ) -> list[tuple[int, SliceFormat, Uploads]]:
         """Return batches, each with its federation id and its format."""
         batches = []
-        for runtime in list(self._context.registry.runtimes.values()):
-            if runtime.latest_count and self.size_bytes < self.max_bytes:
+        for name, runtime in list(self._context.registry.runtimes.items()):
+            if (names is None or name in names) and runtime.latest_count and self.size_bytes < self.max_bytes:
                 latest = runtime.copy_latest_uploads()
                 indexes = runtime.shapes.get_upload_indexes(latest["key"])
                 for index in np.unique(indexes).tolist():

@@ -284,6 +284,7 @@ class FragmentCopier:
                 each for built in results for each in itertools.compress(built.uploads, built.sizes.tolist())
             ]:
                 await asyncio.to_thread(self._write_fragments, stored, results)
+                self._caches.unwarmed_names |= {upload.federation for upload in stored}
             _REPAIRS.inc(len(stored))
             self._forget_lost(stored_ids := {upload.upload_id for upload in stored}, uploads)
             failed_ids -= stored_ids
@@ -320,7 +321,6 @@ class FragmentCopier:
             batch.addresses, np.concatenate([built.addresses for built in results])[sizes > 0], batch.sizes
         )
         self._context.fragments.write_batch(batch)
-        self._caches.needs_warming = True
 
     def _list_parity_counts(self, uploads: Sequence[Upload]) -> list[int]:
         node = self._context.config.node_index

@@ -46,7 +46,12 @@ from fedkin.server.http.replacement_routes import ReplacementRoutes
 from fedkin.server.http.resize_routes import ResizeRoutes
 from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.server.http.routing import MethodNotAllowedError, Router
-from fedkin.server.http.steering import MIN_EXCESS_DELAY_S, RedirectedError, choose_redirect_target
+from fedkin.server.http.steering import (
+    MIN_EXCESS_DELAY_S,
+    RedirectedError,
+    choose_redirect_target,
+    decay_delays,
+)
 from fedkin.server.http.token_routes import TokenRoutes
 from fedkin.server.http.tokenless import TokenlessRequests
 from fedkin.server.http.transfer_routes import TransferRoutes
@@ -110,7 +115,7 @@ class Application:
             ]
         )
         self._requests: dict[Connection, asyncio.Task[None]] = {}
-        self._may_redirect = True
+        self._steering_delays_s: dict[int, float] = {}
         self._is_stopping = False
         self._generator = random.Random()
         self._pause_schedule = RetrySchedule()
@@ -186,11 +191,11 @@ class Application:
         if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
             raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
         if request.has_preference("redirect") and (
-            not is_serving
-            or (request.method == "PUT" and self._may_redirect)
-            or self._node.context.ledger_lag_s > MAX_NORMAL_LAG_S
+            not is_serving or request.method == "PUT" or self._node.context.ledger_lag_s > MAX_NORMAL_LAG_S
         ):
-            self._redirect_if_busy(request)
+            self._redirect_if_busy(
+                request, self._steering_delays_s if is_serving else self._node.get_queue_delays_s()
+            )
         if not is_serving and request.has_preference("failover"):
             raise UploadRefusedError(f"node {self._config.node_index} has no quorum or is catching up")
         arguments = self._node.context, federation, client_id, token
@@ -214,11 +219,12 @@ class Application:
             and hmac.compare_digest(hash_token(request.token), client.token_hash or "")
         )
 
-    def _redirect_if_busy(self, request: Request) -> None:
+    def _redirect_if_busy(self, request: Request, delays_s: dict[int, float]) -> None:
         """A node that cannot serve has an endless queue, and so names one that can."""
         config = self._config
-        delays_s = {config.node_index: math.inf} | self._node.get_queue_delays_s()
-        target = choose_redirect_target(delays_s, config.node_index, self._generator)
+        target = choose_redirect_target(
+            {config.node_index: math.inf} | delays_s, config.node_index, self._generator
+        )
         if target is not None and not config.public_endpoint:
             query = f"?{request.query_string}" if request.query_string else ""
             raise RedirectedError(f"{self._node.context.get_endpoint(target)}{request.path}{query}")
@@ -237,8 +243,7 @@ class Application:
             )
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
             self._client_routes.handle_tick()
-            own_delay_s = self._node.get_queue_delays_s().get(self._config.node_index, math.inf)
-            self._may_redirect = own_delay_s >= MIN_EXCESS_DELAY_S
+            self._steering_delays_s = decay_delays(self._steering_delays_s, self._node.get_queue_delays_s())
             for federation, count in self._handshakes.exchange_counts(self._has_idle_peer()).items():
                 self._node.usage.record_refusals(federation.name, count)
 
