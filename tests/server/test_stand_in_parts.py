@@ -8,10 +8,11 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from fedkin.cluster.network.peers import PeerError
+from fedkin.cluster.network.peers import PeerError, PeerStatus
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.server.holder.reader import create_fragment_reply
 from fedkin.server.holder.symbols import create_packed_fragments
+from fedkin.server.stand_ins.lag import RECOVERY_DELAY_S, LagDetector
 from fedkin.server.stand_ins.part_cache import PartCache, wait_for_addresses
 from fedkin.server.stand_ins.parts import (
     Part,
@@ -89,3 +90,27 @@ async def test_missing_items_and_those_of_a_failed_source_are_loaded_again():
     assert await source.read_values([1, 2, 3, 4], node=9) == []
     assert [await source.read_values([0, 4]) for _ in range(2)] == [[4], [4]]
     assert source.batches == [[1, 2, 3], [0, 4], [0]]
+
+
+def add_samples(detector, delay_s, count, *, others=(0.002,) * 11, lagging_count=0, now=0.0):
+    statuses = [
+        PeerStatus(data_loop_delay_s=each, is_lagging=index < lagging_count)
+        for index, each in enumerate(others)
+    ]
+    for _ in range(count):
+        detector.add_sample(delay_s, statuses, now)
+    return detector.is_lagging
+
+
+def test_node_lags_only_if_it_is_much_later_than_the_others_for_several_samples():
+    assert add_samples(LagDetector(), 0.1, 10)
+    assert not add_samples(LagDetector(), 30.0, 2)
+    assert not add_samples(LagDetector(), 0.1, 100, others=[0.05] * 11)
+    assert not add_samples(LagDetector(), 0.1, 100, lagging_count=3)
+
+
+def test_node_without_work_lags_until_the_recovery_delay():
+    assert add_samples(detector := LagDetector(), 0.1, 10)
+    assert add_samples(detector, 0.0, 100, lagging_count=3)
+    assert add_samples(detector, 0.0, 100, now=RECOVERY_DELAY_S - 1)
+    assert not add_samples(detector, 0.0, 1, now=RECOVERY_DELAY_S + 1)

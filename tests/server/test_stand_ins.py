@@ -1,6 +1,7 @@
 """Models are served while a slice's holders are down or cannot blend it, and while stand-ins have faults."""
 
 import functools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -8,12 +9,12 @@ from fedkin.client.admin.audit import audit_model
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
-from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, count_nodes, inject_fault
+from tests.server.test_separate_failures import FAULTY_NODE_COMMAND, count_nodes, get_fault_path, inject_fault
 from tests.server.test_side_failures import sync_model
 from tests.server.test_slow_blends import create_patched_command, enroll_client
 
 # No round sends full copies because of a late node, so only the holders of a slice have it.
-NODE_COMMAND = create_patched_command(
+NODE_PATCH = (
     "import fedkin.server.sync.distribution as module\n"
     "module.get_hedge_delay_s = lambda _: 60\n"
     "module.Links.list_timely_nodes = lambda _, nodes, quorum_size: nodes\n"
@@ -23,6 +24,23 @@ NODE_COMMAND = create_patched_command(
     "    lambda grid, index, nodes: (2 if 2 in nodes else min(nodes),) * 256\n"
     ")"
 )
+NODE_COMMAND = create_patched_command(NODE_PATCH)
+LAG_PATCH = """
+import asyncio, pathlib, sys
+from fedkin.server.stand_ins.lag import LagDetector
+
+def has_fault(name):
+    return pathlib.Path(sys.argv[-1]).with_name(name).exists()
+
+async def serve_blends(*arguments, original=blender.PartBlender._serve_blends):
+    while has_fault("freeze_parts"):
+        pathlib.Path(sys.argv[-1]).with_name("has_frozen_part").touch()
+        await asyncio.sleep(0.01)
+    return await original(*arguments)
+
+blender.PartBlender._serve_blends, stand_ins.BLEND_TIMEOUT_S = serve_blends, 600
+LagDetector.add_sample = lambda detector, *_: setattr(detector, "is_lagging", has_fault("lag"))
+"""
 
 
 def create_uncached_cluster(node_count):
@@ -140,3 +158,19 @@ def test_all_latest_uploads_are_decoded_once_a_slice_without_holders_is_requeste
         for client in clients:
             wait_for_model(client)
             assert audit_model(cluster.admin, "f", client.client_id).problems == []
+
+
+def test_part_leaves_a_node_that_starts_to_lag_and_its_previous_node_answers_meanwhile():
+    with LocalCluster(7, node_command=create_patched_command(NODE_PATCH + LAG_PATCH)) as cluster:
+        save_upload(client := enroll_client(cluster))
+        kill_nodes(cluster, [1, 3, 5])
+        with ThreadPoolExecutor() as executor, inject_fault(cluster, [2], "freeze_parts"):
+            is_served = executor.submit(wait_for_model, client)
+            wait_until(get_fault_path(cluster, 2, "has_frozen_part").exists, "node 2 has the request")
+            with inject_fault(cluster, [2], "lag"):
+                is_served.result()
+                assert read_metrics(cluster, 2)["fedkin_stand_in_lagging"] == 1
+            wait_until(lambda: not read_metrics(cluster, 2)["fedkin_stand_in_lagging"], "node 2 recovers")
+            for sequence in range(2, 12):
+                sync_model(client, sequence)
+        assert audit_model(cluster.admin, "f", client.client_id).problems == []

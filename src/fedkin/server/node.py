@@ -406,6 +406,8 @@ class Node:
             is_restoring=context.is_restoring,
             has_history_gap=context.replica.history_gap is not None,
             queue_delay_s=self.queue_delay_s,
+            data_loop_delay_s=self.stand_ins.lag.delay_s,
+            is_lagging=self.stand_ins.lag.is_lagging,
             is_repaired=self._catch_up.is_repaired,
             lost_upload_count=len(self._catch_up.lost_ids),
             store_latencies_s=self._links.get_store_latencies_s(),

@@ -108,6 +108,9 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Whether it has a working member in the log of a resize's target."""
     unconverted_count: int = 0
     resize_error: str = ""
+    data_loop_delay_s: float = 0.0
+    is_lagging: bool = False
+    """Whether its data loop is much later than those of the others. See `LagDetector`."""
 
 
 class Ping(msgspec.Struct, frozen=True):

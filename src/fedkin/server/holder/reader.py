@@ -139,13 +139,15 @@ class UploadReader:
         return decoded, received.are_all_answered().tolist()
 
     def rank_sources(self, nodes: Iterable[int]) -> list[int]:
-        """Shuffle the reachable `nodes`, with this one and its zone first, and stalled ones last."""
+        """Shuffle the reachable `nodes`, with this one and its zone first, and slow ones last."""
         peers, stalled_nodes = self._context.peers, get_read_stalled_nodes(self._context)
+        lagging_nodes = {node for node, status in peers.get_serving_nodes().items() if status.is_lagging}
         return sorted(
             filter(peers.is_alive, nodes),
             key=lambda node: (
                 node in stalled_nodes,
                 node != peers.node_index,
+                node in lagging_nodes,
                 node in peers.cross_zone_nodes,
                 random.random(),
             ),

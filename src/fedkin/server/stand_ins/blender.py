@@ -14,15 +14,14 @@ from fedkin.attention.blend import create_blend_program
 from fedkin.cluster.network.frames import MAX_FRAME_BYTES
 from fedkin.cluster.network.peers import PeerError
 from fedkin.compiled.memory import get_address
-from fedkin.ledger.placement.grid import Grid
 from fedkin.ledger.placement.keys import KEY_BYTES
 from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.reader import UploadReader
-from fedkin.server.stand_ins.decoder import DecodeParts, find_configuration
+from fedkin.server.stand_ins.decoder import DecodeParts, find_configuration, list_stand_ins
 from fedkin.server.stand_ins.kernel import blend_ranges
 from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
-from fedkin.server.stand_ins.parts import Part, assign_buckets
+from fedkin.server.stand_ins.parts import Part, assign_buckets, find_part_bucket
 from fedkin.server.stand_ins.prefetch import Prefetcher
 from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import BLEND_TIMEOUT_S
@@ -31,6 +30,7 @@ from fedkin.storage.records import Fragments
 
 MAX_INPUT_BYTES = 256 * 2**20
 """The inputs of the requests in progress, unless one alone has more. They stay in memory beyond the cache."""
+_MAX_LOAD_ATTEMPT_COUNT = 3
 
 
 class PartBlend(msgspec.Struct, frozen=True, array_like=True):
@@ -60,8 +60,8 @@ class BlendParts(msgspec.Struct, frozen=True, array_like=True):
 
 class PartBlender:
     def __init__(self, context: NodeContext, reader: UploadReader, get_max_bytes: Callable[[], int]) -> None:
-        self.cache = PartCache(self._fetch_parts, get_max_bytes, batch_slice_bytes=2**23, stream_count=2)
-        self.prefetcher = Prefetcher(context, self._request_entries, get_max_bytes)
+        self.cache = PartCache(self._fetch_parts, get_max_bytes, batch_slice_bytes=2**23, stream_count=4)
+        self.prefetcher = Prefetcher(context, self._request_entries, self._is_assigned, get_max_bytes)
         self._context = context
         self._reader = reader
         self._input_bytes = 0
@@ -84,13 +84,32 @@ class PartBlender:
         schemas = list(map(self._find_schema, blends))
         input_bytes = sum(sum(each.input_counts) * each.part.size for each in blends)
         async with self._reserve_inputs(input_bytes):
+            entries, addresses = await self._load_inputs(blends, buffers, schemas)
+            return await asyncio.to_thread(_blend_parts, blends, schemas, addresses, entries)
+
+    async def _load_inputs(
+        self, blends: list[PartBlend], buffers: list[Bytes], schemas: list[Schema | None]
+    ) -> tuple[list[list[Entry]], list[list[int]]]:
+        """Missing inputs are requested again if the decoders have changed meanwhile."""
+        for _ in range(_MAX_LOAD_ATTEMPT_COUNT):
+            decoders = list_stand_ins(self._context, self._context.grid)
             entries = [
                 self._request_inputs(blend, data) if schema else []
                 for blend, data, schema in zip(blends, buffers, schemas, strict=True)
             ]
             self.cache.evict_batches()
             addresses = [await wait_for_addresses(each) for each in entries]
-            return await asyncio.to_thread(_blend_parts, blends, schemas, addresses, entries)
+            if all(map(all, addresses)) or decoders == list_stand_ins(self._context, self._context.grid):
+                break
+        return entries, addresses
+
+    def _is_assigned(self, federation_id: int, part: Part) -> bool:
+        grid, node = self._context.grid, self._context.config.node_index
+        nodes = list_stand_ins(self._context, grid)
+        if node not in nodes or part.slice_index >= grid.slice_count or grid.slice_count == 1:
+            return False
+        bucket = find_part_bucket(grid, federation_id, part)
+        return bucket is not None and assign_buckets(grid, part.slice_index, nodes)[bucket] == node
 
     def _find_schema(self, blend: PartBlend) -> Schema | None:
         """Return None for a federation or shape that this node does not know yet, or any more."""
@@ -139,16 +158,11 @@ class PartBlender:
         )
 
     async def _fetch_parts(self, node: int, items: list[Item]) -> Fragments:
+        status = self._context.peers.get_status(node)
+        if status and status.is_lagging and node not in list_stand_ins(self._context, self._context.grid):
+            raise PeerError(f"node {node} has started to lag")
         size_bytes = self._context.grid.slice_count * sum(part.slice_size for _, part in items)
         return await self._reader.request_fragments(node, DecodeParts(items), size_bytes, BLEND_TIMEOUT_S)
-
-
-def list_stand_ins(context: NodeContext, grid: Grid) -> frozenset[int]:
-    """A stand-in needs no working disk. One that is cut off from a quorum would reach too few fragments."""
-    statuses = {
-        node: each for node, each in context.peers.get_serving_nodes().items() if node < grid.node_count
-    }
-    return frozenset([node for node, status in statuses.items() if not status.is_partitioned] or statuses)
 
 
 def _blend_parts(

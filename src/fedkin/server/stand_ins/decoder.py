@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from operator import itemgetter
 
 import msgspec
@@ -13,7 +13,7 @@ from fedkin.cluster.network.frames import MAX_FRAME_BYTES
 from fedkin.cluster.network.peers import PeerError
 from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.configuration import Configuration
-from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE
+from fedkin.ledger.placement.grid import SYMBOLS_PER_SLICE, Grid
 from fedkin.ledger.placement.keys import KEY_BYTES, create_keys
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.reader import FragmentReply, UploadReader, create_fragment_reply
@@ -36,7 +36,7 @@ class SliceDecoder:
     """Like a holder, it trusts the checksums and tags of fragments, and so needs no upload's record."""
 
     def __init__(self, context: NodeContext, reader: UploadReader, get_max_bytes: Callable[[], int]) -> None:
-        self.cache = PartCache(self._decode_slices, get_max_bytes, batch_slice_bytes=2**22, stream_count=4)
+        self.cache = PartCache(self._decode_slices, get_max_bytes, batch_slice_bytes=2**22, stream_count=8)
         self._context = context
         self._reader = reader
         context.peers.register_on_data_loop(DecodeParts, self._serve_parts)
@@ -76,6 +76,17 @@ class SliceDecoder:
 def _copy_parts(addresses: Integers, sizes: Integers, entries: list[Entry]) -> FragmentReply:
     """`entries` own the `addresses`, also if the request is cancelled."""
     return create_fragment_reply(addresses, sizes)
+
+
+def list_stand_ins(context: NodeContext, grid: Grid, failed_nodes: Collection[int] = ()) -> frozenset[int]:
+    """A stand-in needs no working disk. One that is cut off from a quorum would reach too few fragments."""
+    ranks = {
+        node: (status.is_partitioned, status.is_lagging)
+        for node, status in context.peers.get_serving_nodes().items()
+        if node < grid.node_count and node not in failed_nodes
+    }
+    best_rank = min(ranks.values(), default=None)
+    return frozenset(node for node, rank in ranks.items() if rank == best_rank)
 
 
 def find_configuration(context: NodeContext, layout_tag: int, slice_index: int) -> Configuration:

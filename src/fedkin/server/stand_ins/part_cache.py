@@ -25,6 +25,8 @@ ENTRY_BYTES = 300
 """The Python objects of one item."""
 _MIN_LOAD_INTERVAL_S = 0.1
 """Of a stream, unless several batches wait. Calls for single items would fill the event loop."""
+_PACED_STREAM_COUNT = 2
+"""Further streams exist only while several batches wait."""
 
 
 @dataclass(eq=False, slots=True)
@@ -59,7 +61,7 @@ class PartCache(Generic[SourceT]):
         batch_slice_bytes: int,
         stream_count: int,
     ) -> None:
-        """Each source has `stream_count` loads at a time, of items whose slices have `batch_slice_bytes`."""
+        """A source has up to `stream_count` loads, each of items whose slices have `batch_slice_bytes`."""
         self.size_bytes = 0
         self.used_at = time.monotonic()
         self._load_items = load_items
@@ -99,7 +101,8 @@ class PartCache(Generic[SourceT]):
             queue = self._queues[source] = _Queue()
         if not queue.batches or queue.batches[-1].slice_bytes >= self._batch_slice_bytes:
             queue.batches.append(_Batch())
-            if queue.stream_count < self._stream_count:
+            is_needed = queue.stream_count < _PACED_STREAM_COUNT or len(queue.batches) > 1
+            if is_needed and queue.stream_count < self._stream_count:
                 queue.stream_count += 1
                 self._tasks.add(task := start_supervised_task(self._load_batches(source, queue)))
                 task.add_done_callback(self._tasks.discard)
@@ -121,6 +124,8 @@ class PartCache(Generic[SourceT]):
                 queue.batches.clear()
             self.evict_batches()
             if len(queue.batches) < 2:
+                if queue.stream_count > _PACED_STREAM_COUNT:
+                    break
                 await asyncio.sleep(started_at + _MIN_LOAD_INTERVAL_S - time.monotonic())
         queue.stream_count -= 1
         if not queue.stream_count:

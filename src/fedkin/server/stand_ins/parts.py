@@ -85,6 +85,12 @@ def assign_buckets(grid: Grid, slice_index: int, nodes: frozenset[int]) -> tuple
     return tuple(map(choose_node, range(_BUCKET_COUNT)))
 
 
+def find_part_bucket(grid: Grid, federation_id: int, part: Part) -> int | None:
+    """Return None unless `split_slice` yields `part`."""
+    parts = split_slice(grid, create_whole_slice(part.layout_tag, part.slice_index, part.symbol_size))
+    return get_part_bucket(federation_id, parts.index(part)) if part in parts else None
+
+
 def get_part_bucket(federation_id: int, part_index: int) -> int:
     """The parts of a federation have consecutive buckets, and small federations start at different ones."""
     return federation_id % (_BUCKET_COUNT // 2) + part_index

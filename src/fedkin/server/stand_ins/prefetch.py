@@ -12,15 +12,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedkin.server.stand_ins.decoder import list_stand_ins
 from fedkin.server.stand_ins.part_cache import ENTRY_BYTES, Entry, wait_for_entries
 from fedkin.server.stand_ins.parts import Part
 from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 IDLE_TIMEOUT_S = 60.0
-_STEP_SLICE_BYTES = 64 * 2**20
+_STEP_SLICE_BYTES = 256 * 2**20
 """Of the slices that one step has all nodes decode. A request waits behind two steps at most."""
-_MAX_STEP_COUNT = 2048
+_MAX_STEP_COUNT = 8192
 
 
 @dataclass
@@ -36,14 +37,17 @@ class Prefetcher:
         self,
         context: NodeContext,
         request_entries: Callable[[Part, list[bytes]], list[Entry]],
+        is_assigned: Callable[[int, Part], bool],
         get_max_bytes: Callable[[], int],
     ) -> None:
+        """`is_assigned` tells whether this node blends a part of the federation with that id."""
         self._context = context
         self._request_entries = request_entries
+        self._is_assigned = is_assigned
         self._get_max_bytes = get_max_bytes
         self._parts: dict[tuple[int, int, Part], _Progress] = {}
         """By federation id, shape index and part."""
-        self._nodes: set[int] = set()
+        self._nodes = frozenset[int]()
 
     def record_use(self, federation_id: int, shape_index: int, part: Part) -> None:
         now = time.monotonic()
@@ -55,8 +59,8 @@ class Prefetcher:
             await self.load_new_uploads()
 
     async def load_new_uploads(self) -> None:
-        """An upload that fails or is evicted is left to the requests, until a node fails or returns."""
-        if (nodes := set(self._context.peers.get_serving_nodes())) != self._nodes:
+        """An upload that fails or is evicted is left to the requests, until the stand-ins change."""
+        if (nodes := list_stand_ins(self._context, self._context.grid)) != self._nodes:
             self._nodes = nodes
             for progress in self._parts.values():
                 progress.last_upload_id = 0
@@ -94,7 +98,7 @@ class Prefetcher:
         self._parts = {
             key: progress
             for key, progress in self._parts.items()
-            if progress.used_at > idle_since and is_slice_lost(key[2])
+            if progress.used_at > idle_since and is_slice_lost(key[2]) and self._is_assigned(key[0], key[2])
         }
         return list(self._parts.items())
 

@@ -3,31 +3,27 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
-from prometheus_client import Counter
+from prometheus_client import Counter, Gauge
 
 from fedkin.cluster.network.loop_thread import call_on_loop
-from fedkin.cluster.network.peers import PeerError
-from fedkin.ledger.placement.configuration import Configuration
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, Call
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES, Bytes
-from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.holder.frames import BlendReply, BlendRows, InputState
-from fedkin.server.holder.reader import UploadReader, wait_for_reply
-from fedkin.server.stand_ins.blender import BlendParts, PartBlend, PartBlender, list_stand_ins
-from fedkin.server.stand_ins.decoder import SliceDecoder
+from fedkin.server.holder.reader import UploadReader
+from fedkin.server.stand_ins.blender import BlendParts, PartBlender
+from fedkin.server.stand_ins.decoder import SliceDecoder, list_stand_ins
+from fedkin.server.stand_ins.lag import LagDetector
 from fedkin.server.stand_ins.parts import (
     Part,
     assign_buckets,
-    create_whole_slice,
     get_part_bucket,
-    split_slice,
 )
 from fedkin.server.stand_ins.prefetch import IDLE_TIMEOUT_S
+from fedkin.server.stand_ins.slice_blend import SliceBlend
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.timeouts import BLEND_TIMEOUT_S, FAILURE_TIMEOUT_S, extend_timeout_s
 
 _MIN_CACHE_BYTES = 32 * 2**20
@@ -36,81 +32,41 @@ _MIN_CACHE_BYTES = 32 * 2**20
 _BLENDS = Counter(
     "fedkin_stand_in_blends", "Models of this node's rounds with a slice that no holder could blend."
 )
+_IS_LAGGING = Gauge("fedkin_stand_in_lagging", "1 while this node is too slow to stand in for a lost slice.")
 
 
-class SliceBlend:
-    """One slice of several models, whose parts different nodes blend.
-
-    `own_payloads` has the round's uploads by attempt id. `on_reply` runs on the data loop.
-    """
-
-    def __init__(
-        self,
-        configuration: Configuration,
-        slice_index: int,
-        runtime: FederationRuntime,
-        rows: BlendRows,
-        own_payloads: Mapping[bytes, Bytes],
-        on_reply: Callable[[BlendReply | None], None],
-    ) -> None:
-        self.grid, self.federation_id = configuration.grid, runtime.federation_id
-        self._shape_index = runtime.shapes.get_upload_index(rows.inputs["key"][0].tobytes())
-        codec = FragmentCodec(self.grid, runtime.shapes.get_schema(self._shape_index).size_bytes)
-        self.parts = split_slice(
-            self.grid, create_whole_slice(configuration.layout_tag, slice_index, codec.symbol_size)
-        )
-        self.input_bytes = len(rows.inputs) * codec.payload_size
-        self.reply = BlendReply(
-            np.frombuffer(bytearray(len(rows.inputs)), np.uint8),
-            np.empty((len(rows.input_counts), codec.slice_size), np.uint8),
-        )
-        own_ids = list(own_payloads.keys() & rows.inputs["key"].tolist())
-        start = slice_index * codec.slice_size
-        self._own_slices = [own_payloads[each].data[start : start + codec.slice_size] for each in own_ids]
-        """The last slices of a payload can be short, or empty."""
-        self._fields = (
-            rows.input_counts.tolist(),
-            rows.inputs["key"].tobytes(),
-            rows.weights.tobytes(),
-            b"".join(own_ids),
-        )
-        self._rows = rows
-        self._on_reply = on_reply
-        self._open_count = len(self.parts)
-
-    def create_request(self, part: Part) -> tuple[PartBlend, bytes]:
-        request = PartBlend(self.federation_id, part, *self._fields, self._shape_index)
-        own_parts = [bytes(each[part.start : part.end]).ljust(part.size, b"\0") for each in self._own_slices]
-        return request, b"".join(own_parts)
-
-    def finish_part(self, part: Part, states: Bytes, data: Bytes) -> None:
-        """It copies with `memoryview`, since NumPy would release the GIL for each part."""
-        rows, target, source = (
-            self._rows.list_complete_rows(states),
-            self.reply.slices.reshape(-1).data,
-            data.data,
-        )
-        for index, row in enumerate(rows):
-            start = row * part.slice_size + part.start
-            target[start : start + part.size] = source[index * part.size : (index + 1) * part.size]
-        if len(rows) < len(self.reply.slices):
-            self.reply.states[states != 0] = InputState.MISSING
-        self._open_count -= 1
-        if not self._open_count:
-            self._on_reply(self.reply)
-
-
-class _Task(NamedTuple):
+@dataclass(eq=False, slots=True)
+class _Task:
     blend: SliceBlend
     part: Part
     bucket: int
+    requested_nodes: set[int] = field(default_factory=set)
+    pending_count: int = 0
+    is_finished: bool = False
+
+    @property
+    def key(self) -> tuple[int, int]:
+        return self.part.slice_index, self.bucket
+
+    def finish(self, states: Bytes, data: Bytes) -> None:
+        self.is_finished = True
+        self.blend.finish_part(self.part, states, data)
+
+
+class _Request(NamedTuple):
+    node: int
+    tasks: list[_Task]
+    deadline: float
 
 
 class StandIns:
     """Its coroutines and handlers run on the data loop."""
 
     def __init__(self, context: NodeContext, reader: UploadReader, cache_bytes: int) -> None:
+        self.lag = LagDetector()
         self._context = context
+        self._previous_nodes: dict[tuple[int, int], int] = {}
+        """By slice index and bucket, the node that was the first to return the latest complete part."""
         self._cache_bytes = cache_bytes
         self._max_bytes = _MIN_CACHE_BYTES
         self._blends: asyncio.Queue[SliceBlend] = asyncio.Queue()
@@ -135,6 +91,7 @@ class StandIns:
     async def _request_blends(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._limit_caches())
+            group.create_task(self._measure_lag())
             group.create_task(self._blender.prefetcher.run())
             while True:
                 tasks, size_bytes = list[_Task](), 0
@@ -143,7 +100,7 @@ class StandIns:
                     size_bytes += blend.reply.slices.nbytes
                     for index, part in enumerate(blend.parts):
                         tasks.append(_Task(blend, part, get_part_bucket(blend.federation_id, index)))
-                group.create_task(self._assign_tasks(tasks, frozenset()))
+                group.create_task(self._complete_tasks(tasks))
 
     async def _limit_caches(self) -> None:
         """One node can have the whole slice of small models, and a prefetch uses half of its cache."""
@@ -159,35 +116,62 @@ class StandIns:
                     cache.evict_batches(max(0, cache.size_bytes - _MIN_CACHE_BYTES))
             await asyncio.sleep(2 * FAILURE_TIMEOUT_S)
 
-    async def _assign_tasks(self, tasks: list[_Task], failed_nodes: frozenset[int]) -> None:
-        nodes = {
-            grid: list_stand_ins(self._context, grid) - failed_nodes
-            for grid in {each.blend.grid for each in tasks}
-        }
-        tasks_by_node = defaultdict(list)
-        for task in tasks:
-            blend, part, bucket = task
-            if nodes[blend.grid]:
-                tasks_by_node[assign_buckets(blend.grid, part.slice_index, nodes[blend.grid])[bucket]].append(
-                    task
-                )
-            else:
-                blend.finish_part(part, np.ones_like(blend.reply.states), np.empty(0, np.uint8))
-        await asyncio.gather(
-            *(self._request_parts(node, each, failed_nodes) for node, each in tasks_by_node.items())
-        )
+    async def _measure_lag(self) -> None:
+        while True:
+            interval_s = HEARTBEAT_INTERVAL_S if self._context.grid.slice_count > 1 else IDLE_TIMEOUT_S / 10
+            wake_time = time.monotonic() + interval_s
+            await asyncio.sleep(interval_s)
+            now, statuses = time.monotonic(), self._context.peers.get_serving_nodes()
+            self.lag.add_sample(max(0.0, now - wake_time), statuses.values(), now)
+            _IS_LAGGING.set(self.lag.is_lagging)
 
-    async def _request_parts(self, node: int, tasks: list[_Task], failed_nodes: frozenset[int]) -> None:
-        peers = self._context.peers
-        blends, attachments = zip(*(each.blend.create_request(each.part) for each in tasks), strict=True)
-        timeout_s = extend_timeout_s(
-            BLEND_TIMEOUT_S, sum(each.blend.input_bytes // len(each.blend.parts) for each in tasks)
-        )
-        try:
+    async def _complete_tasks(self, tasks: list[_Task]) -> None:
+        """The first complete reply finishes a task. An incomplete one does if no other is pending."""
+        requests, failed_nodes = dict[Call[list[bytes]], _Request](), set[int]()
+        while tasks := self._send_requests(tasks, requests, failed_nodes):
+            await asyncio.wait(requests, timeout=HEARTBEAT_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED)
+            for call, (node, sent_tasks, deadline) in list(requests.items()):
+                if call.done() or time.monotonic() > deadline or not self._context.peers.is_alive(node):
+                    del requests[call]
+                    for task in sent_tasks:
+                        task.pending_count -= 1
+                    if call.done() and not call.exception():
+                        self._record_reply(node, sent_tasks, *call.result())
+                    else:
+                        failed_nodes.add(node)
+
+    def _send_requests(
+        self, tasks: list[_Task], requests: dict[Call[list[bytes]], _Request], failed_nodes: set[int]
+    ) -> list[_Task]:
+        """Return the open tasks. One that has moved goes to its previous node too, which has the inputs."""
+        peers, tasks_by_node = self._context.peers, defaultdict[int, list[_Task]](list)
+        tasks = [each for each in tasks if not each.is_finished]
+        grids = {each.blend.grid for each in tasks}
+        stand_ins = {grid: list_stand_ins(self._context, grid, failed_nodes) for grid in grids}
+        for task in tasks:
+            if nodes := stand_ins[task.blend.grid]:
+                node = assign_buckets(task.blend.grid, task.part.slice_index, nodes)[task.bucket]
+                for each in {node, self._previous_nodes.get(task.key, node)} - task.requested_nodes:
+                    if each == node or (each not in failed_nodes and peers.is_alive(each)):
+                        task.requested_nodes.add(each)
+                        task.pending_count += 1
+                        tasks_by_node[each].append(task)
+            if not task.pending_count:
+                task.finish(np.ones_like(task.blend.reply.states), np.empty(0, np.uint8))
+        for node, sent_tasks in tasks_by_node.items():
+            blends, attachments = zip(
+                *(each.blend.create_request(each.part) for each in sent_tasks), strict=True
+            )
+            size_bytes = sum(each.blend.input_bytes // len(each.blend.parts) for each in sent_tasks)
             call = peers.start_call(node, BlendParts(list(blends)), list[bytes], attachments)
-            states, outputs = await wait_for_reply(peers, node, call, timeout_s)
-        except PeerError:
-            await self._assign_tasks(tasks, failed_nodes | {node})
-        else:
-            for task, missing, output in zip(tasks, states, outputs, strict=True):
-                task.blend.finish_part(task.part, np.frombuffer(missing, np.uint8), output)
+            requests[call] = _Request(
+                node, sent_tasks, extend_timeout_s(time.monotonic() + BLEND_TIMEOUT_S, size_bytes)
+            )
+        return [each for each in tasks if not each.is_finished]
+
+    def _record_reply(self, node: int, tasks: list[_Task], states: list[bytes], outputs: list[Bytes]) -> None:
+        for task, missing, output in zip(tasks, states, outputs, strict=True):
+            if not task.is_finished and not ((is_incomplete := 1 in missing) and task.pending_count):
+                task.finish(np.frombuffer(missing, np.uint8), output)
+                if not is_incomplete:
+                    self._previous_nodes[task.key] = node

@@ -21,7 +21,7 @@ from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import get_slice_size
 from fedkin.server.holder.frames import BlendReply, BlendRequest, BlendRows, InputState, allocate_outputs
 from fedkin.server.holder.reader import UploadLostError
-from fedkin.server.stand_ins.stand_ins import SliceBlend
+from fedkin.server.stand_ins.slice_blend import SliceBlend
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.links import SHARED_QUEUE_KEY, Call, Links
