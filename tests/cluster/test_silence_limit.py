@@ -1,6 +1,5 @@
 """A peer gets more time while heartbeats are late."""
 
-import asyncio
 from unittest.mock import Mock
 
 import msgspec
@@ -17,7 +16,7 @@ def list_missed_gaps(gap_tick_counts):
     limit, link, missed = SilenceLimit(), None, []
     for tick_count in gap_tick_counts:
         if not (link and link.is_open):
-            link = _Link(asyncio.get_running_loop())
+            link = _Link()
             link.heartbeats = Mock(receive_now=Mock(return_value=HEARTBEAT))
             link.read_heartbeats(limit)
         for data in [b""] * (tick_count - 1) + [HEARTBEAT]:
