@@ -8,12 +8,17 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
 from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.state import Upload
+from fedkin.migrations.ledger.chain_placement import (
+    PARITY_PART,
+    WHOLE_FRAGMENT_PART,
+    get_part_key,
+    get_placement,
+)
+from fedkin.migrations.server.chain_layout import ChainLayout, decode_stripes
 from fedkin.protocol.schema import compute_digest
-from fedkin.server.upgrade.chain_layout import ChainLayout, decode_stripes
 from tests.compatibility.chain_code import encode_fragments
 
 

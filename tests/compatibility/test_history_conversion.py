@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedkin.ledger.database.damage import decode_row, encode_row
-from fedkin.ledger.database.legacy_history import conversion
 from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.state import ClientRow, Model, Upload
+from fedkin.migrations.database import history_conversion as conversion
 from tests.ledger.stored_history import run_maintenance
 from tests.ledger.test_database_damage import flip_last_bit
 from tests.ledger.test_replica import list_retained_ids, open_replica
@@ -93,7 +93,9 @@ async def test_latest_upload_whose_row_an_earlier_release_lost_is_retained_again
     assert upload.upload_id in await list_retained_ids(open_replica(path, 1))
 
 
-@pytest.mark.parametrize("step", ["database.prepare_tables", "migrations.write_clients"])
+@pytest.mark.parametrize(
+    "step", ["ledger.database.database.upgrade_tables", "migrations.database.tables.write_clients"]
+)
 def test_state_is_converted_by_the_start_after_an_interrupted_one(tmp_path, monkeypatch, step):
     (tmp_path / "expected").mkdir()
     expected, path = (
@@ -101,7 +103,7 @@ def test_state_is_converted_by_the_start_after_an_interrupted_one(tmp_path, monk
         extract_ledger("0.4.0", tmp_path),
     )
     with monkeypatch.context() as patch, pytest.raises(InterruptedError):
-        patch.setattr(f"fedkin.ledger.database.{step}", Mock(side_effect=InterruptedError))
+        patch.setattr(f"fedkin.{step}", Mock(side_effect=InterruptedError))
         open_replica(path, 1)
     assert expected.state.federations
     assert open_replica(path, 1).state == expected.state

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from fedkin.client.admin.audit import audit_model, audit_uploads
-from fedkin.server.upgrade.old_segments import OldSegments
+from fedkin.migrations.server.old_segments import OldSegments
 from fedkin.storage.segments import HEADER_BYTES, list_segments
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until

@@ -32,6 +32,7 @@ from fedkin.cluster.snapshots import ReadSnapshot
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import FederationRecord, ModelRecord, decode_entry, encode_entry, encode_record
 from fedkin.ledger.state import Federation, FederationDefinition
+from fedkin.migrations.server.chain_layout import ReadParts
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
 from fedkin.protocol.int8 import Int8Schema
 from fedkin.protocol.messages import FederationSettings, LineageEntry, ModelEnvelope, ModelInfo
@@ -41,7 +42,6 @@ from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.holder.reader import ReadFragments
 from fedkin.server.operations.admin import parse_initial_parameters
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.storage.segments import HEADER_BYTES, Segment
 from tests.cluster.test_frames import parse_stream
 from tests.fuzz.grpc_target import check_grpc_stream, create_server_bytes

@@ -7,9 +7,9 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from fedkin.client.admin.legacy_logs import add_logged_changes, read_change_log
 from fedkin.client.admin.missing_changes import LocalChanges
 from fedkin.client.admin.saved_states import SavedState, SavedStates
+from fedkin.migrations.client.legacy_logs import add_logged_changes, read_change_log
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.transfer import PhaseStatus
 from tests.fuzz.test_parsers import MUTATION_COUNT, mutate_input

@@ -19,11 +19,11 @@ from fedkin.cluster.network.peers import PeerError, Peers, PeerStatus
 from fedkin.ledger.placement.grid import get_grid
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.replica import open_replica
+from fedkin.migrations.server.chain_layout import ReadParts
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.holder.frames import ITEM_DTYPE, UPLOAD_DTYPE
 from fedkin.server.holder.reader import ReadFragments
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.testing import LocalCluster
 from tests.cluster.test_transport import Echo, start_peers, wait_until
 from tests.fuzz.test_parsers import mutate_input

@@ -9,10 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.placement.chain import get_placement
 from fedkin.ledger.placement.durability import get_quorum_value
 from fedkin.ledger.placement.grid import MIN_HOLDER_COUNT, create_node_mask, get_grid
 from fedkin.ledger.records import IncarnationRecord
+from fedkin.migrations.ledger.chain_placement import get_placement
 from tests.ledger.records import LedgerDriver
 
 NODE_COUNTS = range(1, 32, 2)

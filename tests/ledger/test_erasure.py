@@ -11,9 +11,9 @@ from fedkin.ledger import records
 from fedkin.ledger.history.rows import MODELS
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.rules.export_checks import list_required_ids
+from fedkin.migrations.server.erased_inputs import mark_erased_inputs
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.sync.plan import plan_repeat
 from tests.ledger.records import CLIENT_IDS, PROFILE, LedgerDriver
 from tests.ledger.stored_history import copy_history, read_stored_rows, run_maintenance

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from fedkin.client.admin.legacy_logs import add_logged_changes, read_change_log
 from fedkin.client.admin.missing_changes import LocalChanges, compute_missing_changes
+from fedkin.migrations.client.legacy_logs import add_logged_changes, read_change_log
 from fedkin.protocol.admin import ClientSummary, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.errors import ConfigurationError

@@ -16,7 +16,6 @@ from fedkin.cli.options.admin import (
 )
 from fedkin.cli.options.parameter_types import EXISTING_FILE, FILE_PATH
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.legacy_logs import ChangeLog, read_change_log
 from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.transfer import (
     abandon_backfill,
@@ -29,6 +28,7 @@ from fedkin.client.transfer import (
 from fedkin.client.transfer.backup_check import check_backup
 from fedkin.client.transfer.backup_file import is_backup
 from fedkin.client.transfer.page_streams import describe_lost_upload
+from fedkin.migrations.client.legacy_logs import ChangeLog, read_change_log
 from fedkin.protocol.admin import RestoreGap
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidRequestError
 from fedkin.protocol.transfer import ExportSummary

@@ -162,7 +162,7 @@ class Lifecycle(msgspec.Struct, array_like=True):
     credential_time_ms: int = 0
     """Orders credential changes. It follows the Unix time, so the order also holds across restores."""
     change_logs: list[ChangeLogInfo] = []
-    """See `fedkin.ledger.rules.legacy_change_logs`."""
+    """See `fedkin.migrations.ledger.legacy_change_logs`."""
     backup_time_s: float = 0.0
     history_start_ms: int = 0
     """Unix time of the creation, the import or the last restore in place. It is 0 before release 0.3.0."""

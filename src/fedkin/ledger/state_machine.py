@@ -62,7 +62,6 @@ from fedkin.ledger.rules import (
     extensions,
     federations,
     imports,
-    legacy_change_logs,
     levels,
     lifecycle,
     nodes,
@@ -76,6 +75,7 @@ from fedkin.ledger.rules import (
 from fedkin.ledger.rules.access import can_end_access
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_record
 from fedkin.ledger.state import LedgerState
+from fedkin.migrations.ledger import legacy_change_logs
 
 _logger = structlog.get_logger()
 

@@ -37,6 +37,10 @@ from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedModelsRecord, IncarnationRecord, Record
 from fedkin.ledger.replica import open_replica
 from fedkin.ledger.state import NodeState
+from fedkin.migrations.server.chain_layout import ReadParts, read_chain_payloads
+from fedkin.migrations.server.erased_inputs import mark_erased_inputs
+from fedkin.migrations.server.old_segments import OldSegments
+from fedkin.migrations.server.space_check import SPACE_CHANNEL_NAME, send_estimate
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ClusterStatus, FragmentReport, NodeStatus
@@ -49,7 +53,6 @@ from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
 from fedkin.server.maintenance.disk_space import is_short_of_space, monitor_disk_space
-from fedkin.server.maintenance.erased_inputs import mark_erased_inputs
 from fedkin.server.maintenance.history import maintain_history, scrub_history
 from fedkin.server.maintenance.ledger_tasks import report_progress, write_checkpoints
 from fedkin.server.maintenance.old_inputs import release_old_inputs
@@ -77,9 +80,6 @@ from fedkin.server.state.storage_usage import StorageUsage, get_disk_usage
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.links import Links
 from fedkin.server.sync.mixed_blender import MixedBlender
-from fedkin.server.upgrade.chain_layout import ReadParts, read_chain_payloads
-from fedkin.server.upgrade.old_segments import OldSegments
-from fedkin.server.upgrade.space_check import SPACE_CHANNEL_NAME, send_estimate
 from fedkin.storage.fragments import FragmentStore
 
 # Longer than an election, so that a change of leader does not take every node out of the load balancer.

@@ -18,8 +18,9 @@ import uvloop
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.derived_certificates import add_derived_certificates
 from fedkin.cluster.membership.log_directories import apply_saved_members, erase_data_directory
-from fedkin.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
+from fedkin.migrations.cluster.upgrade_check import wait_for_upgraded_peers
+from fedkin.migrations.server.space_check import check_upgrade_space
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.supervision import raise_unhandled_errors
 from fedkin.server.backup.service import run_backups
@@ -31,7 +32,6 @@ from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
 from fedkin.server.runtime.heap_prefault import prefault_heap
 from fedkin.server.runtime.log_writer import LogWriter
-from fedkin.server.upgrade.space_check import check_upgrade_space
 
 MAX_OPEN_FILE_COUNT = 2**20
 

@@ -10,7 +10,6 @@ from numpy.typing import ArrayLike
 
 from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, add_query, create_json_request, get_path
-from fedkin.client.admin.legacy_logs import ChangeLog
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.admin.replacement import ReplacementApi
@@ -18,6 +17,7 @@ from fedkin.client.admin.resumption import Resumption
 from fedkin.client.admin.tokens import TokenApi
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.transport import Request
+from fedkin.migrations.client.legacy_logs import ChangeLog
 from fedkin.protocol.admin import (
     MAX_CREDENTIAL_COUNT,
     CredentialsUpdate,

@@ -7,11 +7,12 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from fedkin.client.admin import legacy_logs, saved_states
+from fedkin.client.admin import saved_states
 from fedkin.client.admin.api import AdminApi
-from fedkin.client.admin.legacy_logs import ChangeLog
 from fedkin.client.admin.missing_changes import LocalChanges
 from fedkin.client.admin.saved_states import RolledBackError, SavedState, SavedStates
+from fedkin.migrations.client import legacy_logs
+from fedkin.migrations.client.legacy_logs import ChangeLog
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.errors import NotFoundError
 from fedkin.protocol.files import create_directory, write_atomically

@@ -8,7 +8,6 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from fedkin.client.admin.api import AdminApi
-from fedkin.client.admin.legacy_logs import ChangeLog, add_logged_changes
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import (
     LocalChanges,
@@ -16,6 +15,7 @@ from fedkin.client.admin.missing_changes import (
     compute_missing_changes,
     select_missing_states,
 )
+from fedkin.migrations.client.legacy_logs import ChangeLog, add_logged_changes
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError

@@ -10,7 +10,6 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.client.admin.legacy_logs import StateEntry
 from fedkin.client.transfer.backup_file import Frame, read_backup, read_pages
 from fedkin.ledger.rules.export_checks import (
     check_batch,
@@ -23,6 +22,7 @@ from fedkin.ledger.rules.export_checks import (
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_client_indexes
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import ClientRow
+from fedkin.migrations.client.legacy_logs import StateEntry
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.transfer import (

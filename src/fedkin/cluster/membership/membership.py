@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from fedkin.cluster import upgrade_check
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.member_state import StateFile, get_etcd_directory
 from fedkin.cluster.etcd.purge import purge_etcd_files
@@ -19,6 +18,7 @@ from fedkin.cluster.network.peers import GenerationPeers, Peers
 from fedkin.ledger.etcd.log import EtcdLog
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import Log
+from fedkin.migrations.cluster import upgrade_check
 from fedkin.protocol.errors import ConfigurationError
 
 _MARKER_INTERVAL_S = 1.0

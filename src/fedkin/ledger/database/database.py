@@ -24,13 +24,13 @@ from fedkin.ledger.database.damage import (
     is_disk_full,
 )
 from fedkin.ledger.database.history import read_gap, read_manifest, write_gap, write_manifest_edit
-from fedkin.ledger.database.legacy_history.conversion import LegacyHistory
-from fedkin.ledger.database.legacy_history.split import LEGACY_FILE_NAME, has_legacy_history, split_database
-from fedkin.ledger.database.migrations import get_schema, prepare_tables
 from fedkin.ledger.database.tables import (
+    FIRST_LEVEL_VERSION,
     FORMAT_VERSION,
     PAGE_BYTES,
+    SCHEMA,
     STATE_TABLES,
+    check_format_version,
     read_cluster_state,
     write_format_version,
 )
@@ -43,6 +43,9 @@ from fedkin.ledger.history.update import describe_state
 from fedkin.ledger.state import (
     LedgerState,
 )
+from fedkin.migrations.database.history_conversion import LegacyHistory
+from fedkin.migrations.database.history_split import LEGACY_FILE_NAME, has_legacy_history, split_database
+from fedkin.migrations.database.tables import RELEASED_SCHEMA, upgrade_tables
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import NO_SPACE_ERRORS, can_allocate
 
@@ -106,11 +109,20 @@ class Database:
             if has_legacy_history(self._writer):
                 split_database(self._writer, self._path, self._store.directory)
                 self._writer = self._open_connection()
-            integrity.verify_schema(self._writer, get_schema(version))
+            integrity.verify_schema(
+                self._writer, RELEASED_SCHEMA if version < FIRST_LEVEL_VERSION else SCHEMA
+            )
         self._writer.execute("PRAGMA cache_size = -65536")
         self._writer.execute("PRAGMA secure_delete = ON")
         self._checkpoint_wal("TRUNCATE")  # A transaction that has filled the disk leaves a log of its size.
-        prepare_tables(self._writer, self._path, version)
+        if version == 0:
+            self._writer.executescript(
+                f"BEGIN; {SCHEMA} PRAGMA user_version = {FIRST_LEVEL_VERSION}; COMMIT;"
+            )
+        elif 0 < version < FIRST_LEVEL_VERSION:
+            upgrade_tables(self._writer, version)
+        else:
+            check_format_version(self._path, version)
 
     def _load_history_files(self) -> None:
         manifest, pieces = read_manifest(self._writer)

@@ -17,7 +17,9 @@ from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 
 FORMAT_VERSION = FORMATS_BY_LEVEL[MAX_LEVEL].ledger_file
-"""The newest. A file has that of its checkpoint's level. See `fedkin.ledger.database.migrations`."""
+"""The newest. A file has that of its checkpoint's level. See `fedkin.migrations.database.tables`."""
+FIRST_LEVEL_VERSION = FORMATS_BY_LEVEL[1].ledger_file
+"""Only a checkpoint raises a file beyond it, since the cluster may still be at the previous level."""
 PAGE_BYTES = 4096
 MANIFEST_SCHEMA = f"""
 CREATE TABLE history_manifest (data BLOB NOT NULL);

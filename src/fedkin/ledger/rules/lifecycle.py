@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from fedkin.ledger.outcomes import AppliedRound, Changes, Outcome, Verdict
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import CopiedDiskRecord, PhaseRecord, Record
-from fedkin.ledger.rules import chains, legacy_change_logs
+from fedkin.ledger.rules import chains
 from fedkin.ledger.rules.resize import cancel_resize
 from fedkin.ledger.rules.validation import check_counters
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, find_closed_gap
 from fedkin.ledger.state import Client, ClusterState, Federation, LedgerState, RestoreMark
+from fedkin.migrations.ledger import legacy_change_logs
 from fedkin.protocol.messages import Phase
 from fedkin.protocol.transfer import PAUSE_TIMEOUT_S, HandOver
 

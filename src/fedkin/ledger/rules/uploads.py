@@ -5,7 +5,6 @@ import struct
 from fedkin.attention.profiles import PROFILE_SIZE, upgrade_profile
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.packing import pack_digest
-from fedkin.ledger.placement.chain import get_placement
 from fedkin.ledger.placement.keys import FOUNDING_LAYOUT_TAG
 from fedkin.ledger.records import FORMAT_VERSION, Blend, BlendBasis, ModelRecord, RoundRecord, UploadRecord
 from fedkin.ledger.row_types import MAX_NEIGHBOR_COUNT, NO_MODEL, ROUND_NEIGHBOR_DTYPE, create_struct
@@ -19,6 +18,7 @@ from fedkin.ledger.rules.rounds import (
     list_outcomes,
 )
 from fedkin.ledger.state import Client, LedgerState, Upload
+from fedkin.migrations.ledger.chain_placement import get_placement
 
 _NEIGHBOR_STRUCT = create_struct(ROUND_NEIGHBOR_DTYPE)
 

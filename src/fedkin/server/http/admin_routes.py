@@ -30,10 +30,10 @@ from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, cre
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.extensions import extend_federation
+from fedkin.server.operations.finalization import finalize_upgrade
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.visibility import filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
-from fedkin.server.upgrade.finalization import finalize_upgrade
 
 FEDERATION_PATH = "/v1/federations/{federation}"
 MAX_SETTINGS_BYTES = 16 * 2**10

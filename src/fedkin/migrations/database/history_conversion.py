@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-from fedkin.ledger.database.legacy_history.reader import ROWS_PER_QUERY, LegacyFile, LegacySource
 from fedkin.ledger.history.rows import (
     MODELS,
     UPLOADS,
@@ -13,6 +12,7 @@ from fedkin.ledger.history.rows import (
 )
 from fedkin.ledger.history.sources import Source
 from fedkin.ledger.history.store import Change, View
+from fedkin.migrations.database.history_reader import ROWS_PER_QUERY, LegacyFile, LegacySource
 
 QUERIES_PER_STEP = 32
 

@@ -1,28 +1,23 @@
 """Upgrades a file of an earlier format version. Versions 2 to 7 only add trailing fields to rows."""
 
 import sqlite3
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from fedkin.ledger.database.checkpoints import read_federations
 from fedkin.ledger.database.clients import ROWS_PER_TRANSACTION, copy_clients, write_clients
 from fedkin.ledger.database.damage import decode_row, encode_row
-from fedkin.ledger.database.legacy_history.digests import normalize_model_digest, normalize_upload_digest
 from fedkin.ledger.database.tables import (
-    SCHEMA,
+    FIRST_LEVEL_VERSION,
     STATE_SCHEMA,
     ClusterRow,
     FederationRow,
-    check_format_version,
 )
-from fedkin.ledger.levels import FORMATS_BY_LEVEL
 from fedkin.ledger.state import ClientRow
+from fedkin.migrations.database.digests import normalize_model_digest, normalize_upload_digest
 from fedkin.protocol.transfer import MAX_COUNTER
 
-_FIRST_LEVEL_VERSION = FORMATS_BY_LEVEL[1].ledger_file
-"""Only a checkpoint raises a file beyond it, since the cluster may still be at the previous level."""
-_RELEASED_SCHEMA = """
+RELEASED_SCHEMA = """
 CREATE TABLE history_gap (data BLOB NOT NULL);
 CREATE TABLE cluster (id INTEGER PRIMARY KEY CHECK (id = 0), data BLOB NOT NULL);
 CREATE TABLE definitions (name TEXT PRIMARY KEY, data BLOB NOT NULL);
@@ -34,24 +29,15 @@ CREATE TABLE clients (
 """The state of versions 1 to 7."""
 
 
-def get_schema(version: int) -> str:
-    return _RELEASED_SCHEMA if version < _FIRST_LEVEL_VERSION else SCHEMA
-
-
-def prepare_tables(writer: sqlite3.Connection, path: Path, version: int) -> None:
-    """Create or upgrade the tables of the file `path`, which has the format `version`, or 0 if it is new."""
-    if version == 0:
-        writer.executescript(f"BEGIN; {SCHEMA} PRAGMA user_version = {_FIRST_LEVEL_VERSION}; COMMIT;")
-    elif 0 < version < _FIRST_LEVEL_VERSION:
-        with writer:
-            writer.execute("BEGIN IMMEDIATE")
-            if version < 3:
-                _discard_inconsistent_imports(writer)
-                _limit_versions(writer)
-            _convert_state_tables(writer)
-            writer.execute(f"PRAGMA user_version = {_FIRST_LEVEL_VERSION}")
-    else:
-        check_format_version(path, version)
+def upgrade_tables(writer: sqlite3.Connection, version: int) -> None:
+    """Convert a file whose format `version` is from 1 to 7, in one transaction."""
+    with writer:
+        writer.execute("BEGIN IMMEDIATE")
+        if version < 3:
+            _discard_inconsistent_imports(writer)
+            _limit_versions(writer)
+        _convert_state_tables(writer)
+        writer.execute(f"PRAGMA user_version = {FIRST_LEVEL_VERSION}")
 
 
 def _convert_state_tables(writer: sqlite3.Connection) -> None:

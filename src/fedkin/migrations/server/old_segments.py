@@ -12,15 +12,15 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.network.peers import Peers
-from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.placement.grid import get_grid
+from fedkin.migrations.ledger.chain_placement import PARITY_PART, WHOLE_FRAGMENT_PART
+from fedkin.migrations.server.chain_layout import ReadParts
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.files import sync_directory
 from fedkin.protocol.schema import Bytes, view_bytes
 from fedkin.server.holder.codec import FragmentCodec
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
-from fedkin.server.upgrade.chain_layout import ReadParts
 from fedkin.storage.index import FragmentIndex
 from fedkin.storage.key_table import KEY_DTYPE
 from fedkin.storage.segments import ENTRY_DTYPE, HEADER_BYTES, list_segments

@@ -1,4 +1,4 @@
-"""Recovers an upload from the parts of `fedkin.ledger.placement.chain`."""
+"""Recovers an upload from the parts of `fedkin.migrations.ledger.chain_placement`."""
 
 import asyncio
 from collections import defaultdict
@@ -10,8 +10,13 @@ import numpy as np
 
 from fedkin.cluster.network.peers import PeerError
 from fedkin.compiled.memory import get_row_addresses, round_up
-from fedkin.ledger.placement.chain import PARITY_PART, WHOLE_FRAGMENT_PART, get_part_key, get_placement
 from fedkin.ledger.state import Upload
+from fedkin.migrations.ledger.chain_placement import (
+    PARITY_PART,
+    WHOLE_FRAGMENT_PART,
+    get_part_key,
+    get_placement,
+)
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.reader import UploadReader, create_read_error, get_payload_sizes

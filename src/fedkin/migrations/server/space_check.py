@@ -15,9 +15,9 @@ from fedkin.cluster.etcd.member_state import read_protocol_version
 from fedkin.cluster.network.channel import Channel, ChannelGroup
 from fedkin.cluster.network.endpoint import HANDSHAKE_TIMEOUT_S, Endpoint
 from fedkin.cluster.network.integer_replies import request_integer, send_integer
-from fedkin.cluster.upgrade_check import accept_waiting_peers
 from fedkin.ledger.placement.durability import get_quorum_size
-from fedkin.server.upgrade.old_segments import OldSegments
+from fedkin.migrations.cluster.upgrade_check import accept_waiting_peers
+from fedkin.migrations.server.old_segments import OldSegments
 
 SPACE_CHANNEL_NAME = "upgrade-space"
 _RETRY_INTERVAL_S = 0.2

@@ -10,8 +10,6 @@ from typing import Any
 import numpy as np
 
 from fedkin.ledger.database.damage import InvalidRowError, decode_row
-from fedkin.ledger.database.legacy_history.digests import normalize_model_digest, normalize_upload_digest
-from fedkin.ledger.database.legacy_history.split import get_read_only_uri
 from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.history.rows import (
     MODELS,
@@ -26,6 +24,8 @@ from fedkin.ledger.history.rows import (
 )
 from fedkin.ledger.history.store import View
 from fedkin.ledger.state import Model, Upload
+from fedkin.migrations.database.digests import normalize_model_digest, normalize_upload_digest
+from fedkin.migrations.database.history_split import get_read_only_uri
 
 ROWS_PER_QUERY = 2048
 

@@ -1,0 +1,1 @@
+"""Delays a node's conversion until no node of an earlier release runs."""

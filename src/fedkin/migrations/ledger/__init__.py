@@ -1,0 +1,1 @@
+"""The rules that only the log entries of releases up to 0.4.0 need."""
