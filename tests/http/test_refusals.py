@@ -58,7 +58,7 @@ async def test_backlog_lengthens_retry_after_only_if_no_node_is_idle(other_delay
 @pytest.mark.parametrize(("lag_s", "is_redirected"), [(0.0, False), (1.0, True)])
 async def test_lagging_node_redirects_reads_which_count_as_no_error(lag_s, is_redirected):
     application = create_application({0: 9.0, 1: 0.1})
-    application._node.context.ledger_lag_s = lag_s
+    application._lateness_s = lag_s
     request = Request(MagicMock(), application.admission, 30)
     request.parse_head(b"GET /model HTTP/1.1\r\nAuthorization: Bearer token\r\nPrefer: redirect\r\n\r\n")
     request.parameters = {"federation": "f", "client_id": "store"}
@@ -79,4 +79,4 @@ async def test_queue_delay_includes_the_lag_of_the_ledger_while_the_queue_is_emp
     application._client_routes = MagicMock(handle_tick=MagicMock(side_effect=InterruptedError))
     with pytest.raises(InterruptedError):
         await application._measure_load()
-    assert node.queue_delay_s >= 1
+    assert min(node.queue_delay_s, application._lateness_s) >= 1

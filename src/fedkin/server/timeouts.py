@@ -19,7 +19,9 @@ ISOLATED_READ_TIMEOUT_S = HEARTBEAT_INTERVAL_S * 2
 FAILURE_TIMEOUT_S = HEARTBEAT_INTERVAL_S * DEAD_TICK_COUNT
 """After this time a node that has not taken a frame is behind, and a silent one can be unreachable."""
 MAX_NORMAL_LAG_S = HEARTBEAT_INTERVAL_S * 2
-"""A node that applies the ledger later than this also redirects reads, and postpones its checkpoints."""
+"""A node that applies the ledger later than this postpones its checkpoints."""
+MAX_READ_LATENESS_S = HEARTBEAT_INTERVAL_S / 2
+"""A node whose event loop and ledger are later also redirects reads, which take many loop iterations."""
 MAX_ROUND_INTERVAL_S = FAILURE_TIMEOUT_S / 2
 """The longest that an upload waits for others to share its round."""
 UPLOAD_TIMEOUT_S = REFUSAL_TIMEOUT_S - 2 * FAILURE_TIMEOUT_S

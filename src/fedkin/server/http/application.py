@@ -63,7 +63,7 @@ from fedkin.server.state.storage_usage import StorageLimitError
 from fedkin.server.timeouts import (
     DRAIN_BODY_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
-    MAX_NORMAL_LAG_S,
+    MAX_READ_LATENESS_S,
     REFUSAL_TIMEOUT_S,
 )
 
@@ -116,6 +116,8 @@ class Application:
         )
         self._requests: dict[Connection, asyncio.Task[None]] = {}
         self._steering_delays_s: dict[int, float] = {}
+        self._lateness_s = 0.0
+        """The smoothed sum of the event loop's delay and the ledger's lag."""
         self._is_stopping = False
         self._generator = random.Random()
         self._pause_schedule = RetrySchedule()
@@ -191,7 +193,7 @@ class Application:
         if not is_serving and request.has_preference("failover") and self._is_known_retry(request):
             raise OutcomeUnknownError(f"node {self._config.node_index} has no quorum to confirm a retry")
         if request.has_preference("redirect") and (
-            not is_serving or request.method == "PUT" or self._node.context.ledger_lag_s > MAX_NORMAL_LAG_S
+            not is_serving or request.method == "PUT" or self._lateness_s > MAX_READ_LATENESS_S
         ):
             self._redirect_if_busy(
                 request, self._steering_delays_s if is_serving else self._node.get_queue_delays_s()
@@ -238,9 +240,9 @@ class Application:
             wake_time = time.monotonic() + HEARTBEAT_INTERVAL_S
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             metrics.LOOP_DELAY.observe(loop_delay_s := max(0.0, time.monotonic() - wake_time))
-            delay_s = (
-                self.admission.get_queue_delay_s("upload") + loop_delay_s + self._node.context.ledger_lag_s
-            )
+            lateness_s = loop_delay_s + self._node.context.ledger_lag_s
+            self._lateness_s += (lateness_s - self._lateness_s) / QUEUE_DELAY_SMOOTHING_COUNT
+            delay_s = self.admission.get_queue_delay_s("upload") + lateness_s
             self._node.queue_delay_s += (delay_s - self._node.queue_delay_s) / QUEUE_DELAY_SMOOTHING_COUNT
             self._client_routes.handle_tick()
             self._steering_delays_s = decay_delays(self._steering_delays_s, self._node.get_queue_delays_s())
