@@ -55,3 +55,8 @@ Release 0.4.0 was not run on the same machines. The first run wasted three minut
 
 Does the Fenlow burst have a p99 of 0.3 s on five machines of 4 cores while one fails, and what do those machines serve beside release 0.4.0?
 One machine cannot answer that: its five nodes share one disk, whose write rate is their limit, and have no links. The smallest cluster is the load's five machines and two generators of 8 cores.
+
+## Fourth question: fifteen machines again
+
+The ledger's share of the event loop, its lag in the redirects, and the stand-ins have changed. Do 15 machines now meet the Vendor load and the lost slice, what do they serve beside release 0.4.0,
+and does a resize from 5 to 15 delay syncs at the mean load? Local runs show each change's direction, but their cores run out at a quarter of these rates. The cluster is that of the first question.
