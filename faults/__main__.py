@@ -20,7 +20,7 @@ import msgspec
 from faults.history import load_history
 from faults.injector import IsolatedInjector
 from faults.report import LATE_SYNC_STATUS, Report, create_report, format_report
-from faults.resize import run_resizes
+from faults.resize import Scenario, run_resizes
 from faults.runner import LAUNCHER, run_faults
 from faults.schedule import DISK_FAULTS, NETWORK_FAULTS, count_round_faults, generate_episodes
 from faults.suite import STAGE_NAMES, create_stages, run_stage
@@ -205,22 +205,32 @@ def run_local(
 @click.argument("output_directory", type=click.Path(path_type=Path))
 @click.argument("node_counts", nargs=-1, required=True, type=click.IntRange(1, 31))
 @click.option(
-    "--step-faults", "has_faults", is_flag=True, help="Fail a minority in each step of each resize."
+    "--step-faults",
+    "scenario",
+    type=click.Choice(get_args(Scenario)),
+    default="none",
+    is_flag=False,
+    flag_value="failures",
+    help="In each step of each resize, fail or partition a minority, or upgrade a third of the nodes.",
 )
 @click.option("--tls/--no-tls", default=True)
 @_add_traffic_options
 def resize_local(
     output_directory: Path,
     node_counts: tuple[int, ...],
-    has_faults: bool,
+    scenario: Scenario,
     tls: bool,
     settings: TrafficSettings,
 ) -> None:
     """Resize one local cluster to each of NODE_COUNTS under load, and wipe a minority after each."""
     if settings.encoding != "float32":
         raise click.UsageError("resize supports only --encoding float32")
+    if scenario == "upgrade" and min(node_counts) < 3:
+        raise click.UsageError("--step-faults=upgrade needs NODE_COUNTS of at least 3")
+    if scenario == "partitions":
+        _enter_namespaces()
     directory = _create_output_directory(output_directory)
-    _exit_with_report(run_resizes(directory, node_counts, settings, has_faults=has_faults, tls=tls))
+    _exit_with_report(run_resizes(directory, node_counts, settings, scenario=scenario, tls=tls))
 
 
 @main.command("suite")

@@ -14,6 +14,7 @@ from pathlib import Path
 from faults import delay
 from faults.disk import run_command
 from fedkin.cluster.config import Member
+from fedkin.protocol.messages import MAX_NODE_COUNT
 
 FIRST_GROUP_ID = 61000
 CLIENTS = 63
@@ -102,6 +103,26 @@ class Network:
             finally:
                 run_command("nft", "delete", "table", "ip", name)
         run_command("ip", "link", "delete", name)
+
+
+def mark_connections() -> None:
+    """Set one bit in each connection's mark for the node at either end. A resize changes the ports."""
+    rules = [
+        f"meta skgid {FIRST_GROUP_ID + node} ct mark set ct mark or {1 << node}"
+        for node in range(MAX_NODE_COUNT)
+    ]
+    _create_table("marks", "output", rules)
+
+
+@contextlib.contextmanager
+def partition_nodes(nodes: list[int]) -> Iterator[None]:
+    """Separate `nodes` from all other nodes, after `mark_connections`. Clients reach both sides."""
+    mask = sum(1 << node for node in nodes)
+    _create_table("partition", "input", [f"ct mark and {mask} != 0 ct mark and {2**32 - 1 - mask} != 0 drop"])
+    try:
+        yield
+    finally:
+        run_command("nft", "delete", "table", "ip", "partition")
 
 
 def _match_packets(source: int, target: int) -> list[str]:

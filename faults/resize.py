@@ -2,17 +2,20 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import re
 import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import get_args
+from typing import Literal, TypeAlias, get_args
 
 from faults.fleet import RecordingFleet
 from faults.history import Completion, Event, FaultEvent, History, HistoryWriter, Incident, load_history
 from faults.injector import Injector
+from faults.network import mark_connections, partition_nodes
+from faults.next_release import get_release_path, read_release_offset
 from faults.report import Report, create_report
 from faults.resize_launcher import get_hold_path
 from faults.runner import HISTORY_NAME, NODE_SETTINGS, RECOVERY_TIMEOUT_S
@@ -21,6 +24,7 @@ from faults.workload import Workload
 from fedkin.client.admin.audit import iterate_fragment_reports
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.protocol.resize import ResizeStep
+from fedkin.server.resize.planner import ABSENCE_TIMEOUT_S
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 
@@ -33,32 +37,55 @@ _SLEEPING_INDEX = 0
 """This client syncs only before the first resize and after the last."""
 
 
+Scenario: TypeAlias = Literal["none", "failures", "partitions", "upgrade"]
+"""What happens at the end of each step. `partitions` needs root in a private network namespace."""
+
+
+class ResizeInjector(Injector):
+    def partition(self, nodes: list[int]) -> contextlib.AbstractContextManager[None]:
+        return partition_nodes(nodes)
+
+
 class ResizeRunner:
     def __init__(self, cluster: LocalCluster, seed: int) -> None:
         self.events: list[Event] = []
         self._cluster = cluster
-        self._injector = Injector(cluster, seed)
+        self._injector = ResizeInjector(cluster, seed)
         self._random = random.Random(seed)
 
-    def resize_cluster(self, node_count: int, has_faults: bool) -> None:
-        """With `has_faults`, a minority fails at the end of each step."""
+    def resize_cluster(self, node_count: int, scenario: Scenario) -> None:
         cluster, start_s = self._cluster, time.time()
         node_counts = cluster.node_count, node_count
-        paths = [get_hold_path(cluster.directory, step) for step in get_args(ResizeStep) if has_faults]
+        paths = [
+            get_hold_path(cluster.directory, step) for step in get_args(ResizeStep) if scenario != "none"
+        ]
         for path in paths:
             path.touch()
+        if scenario == "upgrade":
+            self._install_release(range(cluster.node_count, node_count))
         cluster.begin_resize(node_count)
-        for path in paths:
+        for step_index, path in enumerate(paths):
             self._wait_for_all_nodes(min(node_counts))
             path.write_text("")  # The step may have been complete before the last fault.
             wait_until(path.read_text, f"the resize waits for {path.name}", RECOVERY_TIMEOUT_S)
             path.unlink()
             time.sleep(self._random.uniform(0, _MAX_FAULT_DELAY_S))
-            name = self._random.choice(STEP_FAULTS)
-            nodes = self._choose_minority(node_counts, may_exit=path == paths[-1])
-            self._inject_fault(name, nodes, lambda: time.sleep(self._random.uniform(0.5, 3)))
+            may_exit = path == paths[-1]
+            if scenario == "upgrade":
+                for node in range(step_index, node_count, len(paths)):
+                    self._wait_for_all_nodes(min(node_counts))
+                    self._inject_fault("upgrade", [node], lambda: None)
+            elif scenario == "partitions":
+                nodes = self._choose_minority(node_counts, may_exit)
+                duration_s = self._random.choice([3, 1.5 * ABSENCE_TIMEOUT_S])
+                self._inject_fault("partition", nodes, functools.partial(time.sleep, duration_s))
+            else:
+                name, nodes = self._random.choice(STEP_FAULTS), self._choose_minority(node_counts, may_exit)
+                self._inject_fault(name, nodes, lambda: time.sleep(self._random.uniform(0.5, 3)))
         cluster.finish_resize(RECOVERY_TIMEOUT_S)
         self._wait_for_all_nodes(node_count)
+        if scenario == "upgrade":
+            self._inject_fault("finalize", [], lambda: None)
         print(f"{node_counts[0]} to {node_count} nodes took {time.time() - start_s:.1f} s", file=sys.stderr)
 
     def wipe_minority(self) -> None:
@@ -72,6 +99,13 @@ class ResizeRunner:
         self._inject_fault("wipe", self._choose_minority([cluster.node_count]), read_uploads)
         self._wait_for_all_nodes(cluster.node_count)
         self.events.append(verify_durability(cluster.admin))
+
+    def _install_release(self, added_nodes: range) -> None:
+        """Give `added_nodes` the release of node 0, since the cluster's level may exclude an earlier one."""
+        config = self._cluster.configs[0]
+        for node in added_nodes:
+            (directory := self._cluster.directory / f"node-{node}").mkdir(exist_ok=True)
+            (directory / get_release_path(config).name).write_text(str(read_release_offset(config)))
 
     def _choose_minority(self, node_counts: Sequence[int], may_exit: bool = False) -> list[int]:
         """Return as many nodes as are a minority of each of `node_counts`."""
@@ -110,7 +144,7 @@ def run_resizes(
     node_counts: Sequence[int],
     settings: TrafficSettings,
     *,
-    has_faults: bool,
+    scenario: Scenario,
     tls: bool,
     timeout_s: float = DEFAULT_TIMEOUT_S,
 ) -> Report:
@@ -146,7 +180,7 @@ def run_resizes(
 
     def run_steps(runner: ResizeRunner) -> None:
         for node_count in node_counts[1:]:
-            runner.resize_cluster(node_count, has_faults)
+            runner.resize_cluster(node_count, scenario)
             wait_for_syncs()
             runner.wipe_minority()
 
@@ -161,6 +195,8 @@ def run_resizes(
         await sync_client(fleet, _SLEEPING_INDEX)
         await asyncio.gather(*map(fleet.read_back, range(settings.client_count)))
 
+    if scenario == "partitions":
+        mark_connections()
     with LocalCluster(
         node_counts[0],
         directory=directory / "cluster",

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeAlias
 
@@ -31,14 +32,14 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
             output_directory / name: [*ISOLATION_COMMAND, *command, str(output_directory / name), *options]
         }
 
-    def create_resize_run(name: str, *options: str) -> Stage:
+    def create_resize_run(name: str, *options: str, node_counts: Sequence[str] = RESIZE_NODE_COUNTS) -> Stage:
         command = [
             sys.executable,
             "-m",
             "faults",
             "resize",
             str(output_directory / name),
-            *RESIZE_NODE_COUNTS,
+            *node_counts,
         ]
         return {
             output_directory / name: [
@@ -72,6 +73,8 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         "overload": create_fault_run("noisy", 3, "--noisy-clients=1500", "--syncs-per-s=20", "--faults=20"),
         "resize": create_resize_run("resize"),
         "resize-faults": create_resize_run("resize-faults", "--step-faults")
+        | create_resize_run("resize-partitions", "--step-faults=partitions", node_counts=("3", "5", "9", "3"))
+        | create_resize_run("resize-upgrade", "--step-faults=upgrade", node_counts=("3", "5", "9", "3"))
         | create_fault_run("resized", 3, "--resize-from=1", "--syncs-per-s=20"),
     }
 

@@ -1,4 +1,4 @@
-"""A replacement that fails or is cancelled after it has taken over from the old machine."""
+"""Failures and cancellations while a machine is replaced."""
 
 import contextlib
 
@@ -14,9 +14,9 @@ from tests.server.test_resize import hold_step
 
 
 class Takeover:
-    """A cluster of three nodes, in which a new machine acts as node 0 until `hold` is closed."""
+    """A cluster of three nodes, in which a new machine replaces node 0, in `step` until `hold` is closed."""
 
-    def __init__(self, resources, directory):
+    def __init__(self, resources, directory, step="converting"):
         port = reserve_first_port(resources, 4)
         self.resources, self.directory = resources, directory
         self.addresses = [f"127.0.0.1:{port + 4 * index}" for index in (1, 2, 3)]
@@ -24,11 +24,12 @@ class Takeover:
         self.fleet = Fleet(resources.enter_context(self.cluster))
         self.fleet.sync_all()
         self.hold = resources.enter_context(contextlib.ExitStack())
-        wait_for_seal = self.hold.enter_context(hold_step(self.cluster, "converting"))
+        wait_for_step = self.hold.enter_context(hold_step(self.cluster, step))
         self.begin_resize()
         self.process = self.start_replacement(1)
-        wait_for_seal()
-        wait_until(lambda: not self.cluster.is_node_ready(0), "the old machine is superseded")
+        wait_for_step()
+        if step == "converting":
+            wait_until(lambda: not self.cluster.is_node_ready(0), "the old machine is superseded")
 
     def begin_resize(self):
         run_command("resize", "--directory", self.directory, *self.addresses, "--no-wait")
@@ -104,3 +105,16 @@ def test_nodes_restart_while_another_has_failed(takeover, is_wiped):
         cluster.start_node(index, wait=False)
     fleet.sync_all()
     fleet.audit_models()
+
+
+def test_replacement_finishes_after_a_kept_node_is_wiped_in_joining(tmp_path):
+    with contextlib.ExitStack() as resources:
+        takeover = Takeover(resources, tmp_path, "joining")
+        cluster, fleet = takeover.cluster, takeover.fleet
+        cluster.wipe_node(1)
+        takeover.hold.close()
+        cluster.start_node(1, wait=False)
+        takeover.wait_until_finished()
+        assert cluster.admin.get_resize_status().generation == 1
+        fleet.sync_all()
+        fleet.wait_until_all_nodes_hold_all()

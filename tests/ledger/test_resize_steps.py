@@ -33,6 +33,7 @@ NODE_COUNTS = (1, 3, 5, 7, 9, 15)
 class Machine:
     incarnation: int = 1
     is_up: bool = True
+    is_repaired: bool = True
     parity_counts: dict = field(default_factory=dict)
     """By layout tag and upload sequence."""
     is_wiped: bool = False
@@ -160,6 +161,7 @@ class Simulation:
                 is_serving=self.is_serving(node),
                 generation=generation,
                 is_target_voting=node in resize.founder_ids,
+                is_target_repaired=machine.is_repaired,
             )
             for node, machine in self.list_acting_machines().items()
             if machine.is_up
@@ -270,3 +272,22 @@ def test_node_that_stays_down_blocks_a_resize_only_if_it_is_new_or_needed(
             assert waited_s
             simulation.apply_record(record)
     assert (simulation.cluster.configuration.generation == 1) == is_finished
+
+
+@pytest.mark.parametrize(("node_count", "repairing_nodes"), [(3, [1, 2]), (9, [1, 2])])
+def test_seal_waits_for_converted_nodes_that_repair_fragments(node_count, repairing_nodes):
+    simulation = Simulation(1, 0)
+    simulation.begin_resize(node_count)
+    for _ in range(5):
+        for key in simulation.machines:
+            if record := simulation.run_machine(*key):
+                simulation.apply_record(record)
+        if (record := simulation.plan_step(0)) and record.action != "seal":
+            simulation.apply_record(record)
+    assert simulation.plan_step(0).action == "seal"
+    machines = simulation.list_acting_machines()
+    for node in repairing_nodes:
+        machines[node].is_repaired = False
+    assert simulation.plan_step(ABSENCE_TIMEOUT_S) is None
+    machines[repairing_nodes[0]].is_repaired = True
+    assert simulation.plan_step(0).action == "seal"

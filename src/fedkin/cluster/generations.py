@@ -63,6 +63,14 @@ def list_linked_members(config: NodeConfig, cluster: ClusterState) -> list[Membe
     ]
 
 
+def get_inactive_members(config: NodeConfig, cluster: ClusterState) -> tuple[dict[int, Member], int]:
+    """Return the other machine of each replaced node, and the generation in whose log it is the member."""
+    if not (resize := cluster.resize):
+        return {}, 0
+    inactive = apply_configured_members(config, resize.target if resize.step == "joining" else resize.source)
+    return {node: inactive.members[node] for node in resize.replaced_nodes}, inactive.generation
+
+
 def list_logged_configurations(cluster: ClusterState) -> list[Configuration]:
     """Return those whose logs are needed, the oldest first."""
     return [cluster.resize.source, cluster.resize.target] if cluster.resize else [cluster.configuration]

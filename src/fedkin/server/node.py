@@ -418,6 +418,7 @@ class Node:
             last_generation=self.logs.synced_status.last_generation,
             oldest_generation=self.logs.synced_status.oldest_generation,
             is_target_voting=self._resize.is_target_voting,
+            is_target_repaired=self._resize.is_target_repaired,
             unconverted_count=self._resize.count_unconverted_uploads(),
             resize_error=self._resize.error,
             linked_nodes=self._link_check.linked_nodes,

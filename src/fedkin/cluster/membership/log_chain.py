@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.generations import (
-    apply_configured_members,
     derive_config,
+    get_inactive_members,
     is_member_of,
     list_linked_members,
     list_logged_configurations,
@@ -39,8 +39,6 @@ from fedkin.protocol.messages import MAX_NODE_COUNT
 _MAX_SEAL_DELAY_S = 1.0
 """A node that applies no entry for this long, while a peer is in a later generation, takes a snapshot."""
 _RESTART_DELAY_S = 2.0
-_LINK_CHANGE_INTERVAL_S = 3.0
-"""Long enough to connect to a peer and to exchange the disk versions with it."""
 
 _logger = structlog.get_logger()
 
@@ -61,8 +59,7 @@ class LogChain:
         self._config, self._peers, self._replica = config, peers, replica
         self._logs: dict[int, Log] = {}
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._linked_step: tuple[int, int, int, bool] | None = None
-        self._links_superseded_machines = False
+        self._linked_step: tuple[int, int, int] | None = None
         self._start_id = 2**39 + secrets.randbits(39)
         self._is_snapshot_required = False
         self._opened_generation = self._oldest_stored_generation = 0
@@ -141,15 +138,11 @@ class LogChain:
         """Call it after each change of the state."""
         cluster = self._cluster
         step_position = cluster.resize.step_position if cluster.resize else 0
-        links_superseded = self._links_superseded_machines
-        step = cluster.configuration.generation, cluster.last_generation, step_position, links_superseded
+        step = cluster.configuration.generation, cluster.last_generation, step_position
         if step != self._linked_step and self.has_configuration:
             self._linked_step = step
-            members = list_linked_members(self._config, cluster)
-            if links_superseded:
-                source = apply_configured_members(self._config, cluster.configuration)
-                members[: source.node_count] = source.members
-            self._peers.set_members(members, cluster.node_count)
+            self._peers.set_members(list_linked_members(self._config, cluster), cluster.node_count)
+            self._peers.set_inactive_members(*get_inactive_members(self._config, cluster))
 
     def list_peer_statuses(self) -> list[PeerStatus]:
         return list(filter(None, map(self._peers.get_status, range(MAX_NODE_COUNT))))
@@ -157,7 +150,6 @@ class LogChain:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._detect_missed_seal())
-            tasks.create_task(self._alternate_links())
             while True:
                 await self._sync_generations()
                 for configuration in self._list_usable_configurations():
@@ -326,26 +318,6 @@ class LogChain:
             await asyncio.to_thread(remove_unused_logs, self._config, status.last_generation, used)
             self._oldest_stored_generation = used[0]
 
-    async def _alternate_links(self) -> None:
-        """Link to both machines of a replaced node in turn, until this node's member has joined its log.
-
-        Only the superseded one is a witness in that log, and only the new one remains after a missed seal.
-        """
-        while True:
-            await _wait_until(self._is_joining_in_takeover, HEARTBEAT_INTERVAL_S)
-            for links_superseded in (True, False):
-                self._links_superseded_machines = links_superseded
-                self.update_peers()
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(_LINK_CHANGE_INTERVAL_S):
-                        await _wait_until(lambda: not self._is_joining_in_takeover())
-
-    def _is_joining_in_takeover(self) -> bool:
-        resize = self._cluster.resize
-        if not (resize and resize.step == "converting" and resize.replaced_nodes and self.membership):
-            return False
-        return not (self._has_log() or self._is_behind())
-
     async def _detect_missed_seal(self) -> None:
         while True:
             position, was_behind = self._cluster.position, self._is_behind()
@@ -386,6 +358,6 @@ class LogChain:
         await membership.run()
 
 
-async def _wait_until(condition: Callable[[], bool], interval_s: float = RETRY_DELAY_S) -> None:
+async def _wait_until(condition: Callable[[], bool]) -> None:
     while not condition():
-        await asyncio.sleep(interval_s)
+        await asyncio.sleep(RETRY_DELAY_S)

@@ -19,6 +19,7 @@ from fedkin.cluster.network.libssl import TlsContext
 from fedkin.cluster.network.sockets import connect_to_peer, create_peer_listener
 from fedkin.cluster.network.tls import ContextLoader
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.members import Member
 
 HANDSHAKE_TIMEOUT_S = 5.0
 MAX_UNAUTHENTICATED_COUNT = 128
@@ -67,9 +68,11 @@ class Endpoint:
                     self.log_failure("listener", error)
                     await asyncio.sleep(0.1)
 
-    def open_channel(self, node_index: int, name: str, group: ChannelGroup) -> Channel:
+    def open_channel(
+        self, node_index: int, name: str, group: ChannelGroup, member: Member | None = None
+    ) -> Channel:
         """Closing `group` ends the wait for the handshake, whose call id is this node's index."""
-        member = self.members[node_index]
+        member = member or self.members[node_index]
         try:
             connection = connect_to_peer(member.host, member.peer_port, HANDSHAKE_TIMEOUT_S)
         except OSError as error:

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import Any, TypeAlias, TypeVar
 
@@ -111,6 +111,8 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     data_loop_delay_s: float = 0.0
     is_lagging: bool = False
     """Whether its data loop is much later than those of the others. See `LagDetector`."""
+    is_target_repaired: bool = False
+    """`is_repaired` in the layout of a resize's target."""
 
 
 class Ping(msgspec.Struct, frozen=True):
@@ -162,6 +164,9 @@ class Peers:
         self._handlers: Handlers = {}
         self._data_request_names: set[str] = set()
         self._links: dict[int, _Link] = {}
+        self._inactive_members: Mapping[int, Member] = {}
+        self._inactive_links: dict[int, _Link] = {}
+        self._inactive_scope: str | None = None
         self._inbound: dict[int, InboundConnection] = {}
         self._subscribers: set[Channel] = set()
         self._reachable: set[int] = set()
@@ -203,6 +208,13 @@ class Peers:
                 or members[index].first_generation != previous_members[index].first_generation
             ):
                 link.close()
+
+    def set_inactive_members(self, members: Mapping[int, Member], generation: int) -> None:
+        """Send the calls of the log of `generation` to `members`, which do not act as their nodes."""
+        if members != self._inactive_members:
+            for link in self._inactive_links.values():
+                link.close()
+        self._inactive_members, self._inactive_scope = members, _get_scope(generation)
 
     def register(self, request_type: type[msgspec.Struct], handler: Handler, scope: str = "") -> None:
         """Serve `request_type`, whose class name identifies it on the wire.
@@ -249,7 +261,7 @@ class Peers:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-        for link in self._links.values():
+        for link in (*self._links.values(), *self._inactive_links.values()):
             link.close()
         if is_started:
             await self.data_thread.close()
@@ -287,7 +299,8 @@ class Peers:
         scope: str = "",
     ) -> Call[ReplyT]:
         """Send `request` now, from any loop. The future fails with `PeerError`, and need not be awaited."""
-        link = self._links.get(node_index)
+        is_inactive = scope == self._inactive_scope and node_index in self._inactive_members
+        link = (self._inactive_links if is_inactive else self._links).get(node_index)
         call: Call[ReplyT]
         if node_index == self.node_index and type(request).__name__ in self._data_request_names:
             call = self.data_thread.run_coroutine(self._call_locally(request, buffers, scope))
@@ -335,6 +348,9 @@ class Peers:
             for node_index in range(self.linked_count):
                 if node_index != self.node_index:
                     self._maintain_link(node_index)
+            for node_index, member in self._inactive_members.items():
+                if node_index != self.node_index:
+                    self._poll_link(self._inactive_links, node_index, member)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def _measure_round_trips(self, node_index: int) -> None:
@@ -357,27 +373,31 @@ class Peers:
             with suppress(ConnectionError):
                 channel.send_now(len(message).to_bytes(4) + message)
 
-    def _maintain_link(self, node_index: int) -> None:
-        link = self._links.get(node_index)
+    def _poll_link(self, links: dict[int, _Link], node_index: int, member: Member) -> None:
+        """Read the link's heartbeats, or replace it if it is closed."""
+        link = links.get(node_index)
         try:
             if link and link.is_open:
                 link.read_heartbeats(self._silence_limit)
             else:
-                link = self._links[node_index] = _Link()
-                self._endpoint.start_thread(node_index, self._run_link, node_index, link)
+                link = links[node_index] = _Link()
+                self._endpoint.start_thread(node_index, self._run_link, node_index, member, link)
         except Exception as error:
             self._endpoint.log_failure(node_index, error)
             if link:
                 link.close()
+
+    def _maintain_link(self, node_index: int) -> None:
+        self._poll_link(self._links, node_index, self.members[node_index])
         if (is_alive := self.is_alive(node_index)) != (node_index in self._reachable):
             self._reachable ^= {node_index}
             _logger.info("peer_reachable" if is_alive else "peer_unreachable", peer_index=node_index)
         tick_counts = self._unreachable_tick_counts
         tick_counts[node_index] = 0 if is_alive else tick_counts[node_index] + 1
 
-    def _run_link(self, node_index: int, link: _Link) -> None:
+    def _run_link(self, node_index: int, member: Member, link: _Link) -> None:
         def open_channel(name: str) -> Channel:
-            channel = self._endpoint.open_channel(node_index, name, link)
+            channel = self._endpoint.open_channel(node_index, name, link, member)
             link.silent_tick_count = 0
             return channel
 
@@ -426,7 +446,7 @@ class GenerationPeers:
         self.all_peers = peers
         self.node_index = peers.node_index
         self.is_alive, self.get_status = peers.is_alive, peers.get_status
-        self._scope = f"{generation}/"
+        self._scope = _get_scope(generation)
 
     def register(self, request_type: type[msgspec.Struct], handler: Handler) -> None:
         self.all_peers.register(request_type, handler, self._scope)
@@ -440,6 +460,10 @@ class GenerationPeers:
 
     def close(self) -> None:
         self.all_peers.unregister_scope(self._scope)
+
+
+def _get_scope(generation: int) -> str:
+    return f"{generation}/"
 
 
 def _create_round_trips(members: Sequence[Member]) -> RoundTrips:

@@ -49,6 +49,11 @@ class ResizeDriver:
         resize = self._context.state.cluster.resize
         return resize is not None and self._logs.is_voting(resize.target.generation)
 
+    @property
+    def is_target_repaired(self) -> bool:
+        resize = self._context.state.cluster.resize
+        return bool(resize and (copier := self._catch_up.find_copier(resize.target)) and copier.is_repaired)
+
     def count_unconverted_uploads(self) -> int:
         resize = self._context.state.cluster.resize
         return (

@@ -76,4 +76,6 @@ def _choose_action(
     if is_waiting_over and not replaced <= statuses.keys():
         return "suspend"  # The old machine acts again.
     prepared.intersection_update(converted_nodes)
-    return "seal" if expected <= prepared and can_switch(resize, prepared) else None
+    # A node can lose fragments after its `ConvertedRecord`, as by corruption, and keep its incarnation.
+    repaired = {index for index in prepared if statuses[index].is_target_repaired}
+    return "seal" if expected <= prepared and can_switch(resize, repaired) else None
