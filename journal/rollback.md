@@ -128,3 +128,22 @@ The version is marked as inexact. A repetition used to answer "already rolled ba
 
 `python -m faults run --nodes 5 --replaced-clients 24` with 27 faults, including power cuts of all nodes, wipes and a restart from copies: 15,340 syncs,
 177 refusals and 183 copied versions, each audited, without a violation. The scenario's first run stopped because the runner resumed only its own federation.
+
+## A restore repeats a later rollback
+
+A backup from between a bad release and its rollback has the bad models. Its restore brought them back without a word, as models and as neighbors, also with an archive.
+
+| Option | Result |
+|---|---|
+| Report the rollback, as for settings and extensions | The operator can miss it, and the first syncs blend the bad uploads. Unlike an extension, a rollback needs no data that the archive lacks |
+| Archive each client's rollback with its credential | It could refuse exactly the replaced training. It needs a new column in every client's row, and 12,000 archived credentials for each rollback. Not built |
+| **Log each rollback with the federation, and repeat it in `resume`** | Chosen. An entry is the target, two times and a compressed bit for each client |
+
+The last 32 entries are in the ledger, each export, each record of the archive and the saved state. `resume` compares request ids, so no clock decides what the backup lacks.
+It reads the log backward, since a rollback to a point before another one undoes that one. Round ids are used again after a restore, so entries are ordered by time.
+
+The repetition is an ordinary rollback, so it also refuses the good training since the first one. That is at most the age of the backup.
+A rollback whose point is after the backup is not repeated: the backup has none of its models, and a refusal would discard all training since a backup of any age.
+A client that has been offline from before that rollback until after the restore can then upload its replaced training once.
+
+The default of `restore --replace` was weighed again, and stays. Accepted training can still be discarded by a second restore and a rollback. Refused training is gone.

@@ -23,6 +23,7 @@ from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
+from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import ChangeLogInfo, ExportBase, ExportCursor, ExportSummary
 from fedkin.server.state.federations import FederationRegistry
@@ -119,7 +120,8 @@ def generate_records(driver):
     yield records.CredentialRecord("f", [records.CredentialChange("e", 0, "hash", 3)], 10, 5, 1000)
     history, client = get_lifecycle("f").history_key, driver.machine.state.federations["f"].clients["b"]
     yield records.PartitionRecord("f", history, [PartitionChange("e", 0, "a", 4)], 6)
-    yield records.FenceRecord("f", history, 0, "id", RollbackPoint(1, 1, 1, 1), b"\xc0", 0.0)
+    logged = LoggedRollback("id", 2, 0, 1, 1, False, b"mask")
+    yield records.FenceRecord("f", history, 0, "id", RollbackPoint(1, 1, 1, 1), b"\xc0", 0.0, logged)
     own_upload, origin = (
         pack_upload(client.upload, 0, 1) if client.upload else b"",
         ModelOrigin("rollback", 1, 1, True),
@@ -168,6 +170,7 @@ def generate_records(driver):
         "g", ExportSummary(9, 1.0, settings, 2, 2, (1, 1.0), [log]), ExportCursor(), True
     )
     yield change_phase("g", "suspended")
+    yield records.RollbackLogRecord("g", get_lifecycle("g").history_key, logged)
     yield change_phase("g", "active")
     old_model = msgspec.msgpack.encode(replace(models[0], round_id=get_lifecycle("g").import_position + 1))
     yield records.BackfillUploadsRecord("g", uploads[:1], (0, 1), get_lifecycle("g").history_key)

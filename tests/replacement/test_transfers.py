@@ -106,7 +106,9 @@ def test_version_floor_refuses_no_upload_after_a_restore_from_an_older_backup(
     if rollback_time == "before_backup":
         fleet.roll_back(to_round=round_id)
     run_command(cluster, "federation", "backup", name, tmp_path / "backup")
-    if rollback_time == "after_backup":
+    if rollback_time == "after_backup":  # An earlier point is the subject of test_repetition.py.
+        round_id = fleet.run_rounds(1)
+        fleet.run_rounds(1)
         fleet.roll_back(to_round=round_id)
     fleet.run_rounds(3)
     for _ in range(2):

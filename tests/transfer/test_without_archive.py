@@ -172,6 +172,46 @@ def test_removal_of_a_suspended_federation_keeps_its_revocations(operation, firs
     assert [each.client_id for each in first.admin.list_clients(name) if each.token_hash] == ["c"]
 
 
+@pytest.mark.parametrize("operation", ["replace", "delete"])
+@pytest.mark.parametrize("has_saved_state", [False, True])
+def test_removal_of_a_never_resumed_federation_keeps_its_revocations(
+    operation, has_saved_state, first, second, name, path, tmp_path
+):
+    run_command(first, "federation", "backup", name, tmp_path / "other")
+    cluster = first if has_saved_state else second
+    transfer.restore_federation(cluster.admin, tmp_path / "other", replaces=True)
+    cluster.admin.revoke_client(name, "a")
+    revoke_without_saving(cluster, name, "b")
+    remove_federation(cluster.admin, operation, name, path)
+    get_status(cluster)
+    transfer.restore_federation(cluster.admin, path)
+    resume_federation(cluster, name, "--trust-credentials")
+    assert [each.client_id for each in cluster.admin.list_clients(name) if each.token_hash] == ["c"]
+
+
+@pytest.mark.parametrize("clearing_time", ["before_deletion", "after_deletion"])
+def test_refused_deletion_does_not_clear_a_concurrent_deletion(clearing_time, first, name, path, monkeypatch):
+    status = first.admin.get_phase(name)
+    files = first.admin.local_files
+    if clearing_time == "before_deletion":
+        with StallingAdmin(
+            first, b"?confirm=", lambda: files.clear_deletion(name, status.history_id)
+        ) as admin:
+            admin.delete_federation(name, confirm=name)
+    else:
+        with AdminClient.from_file(first.admin_path) as admin:
+
+            def find_phase_before_deletion(name):
+                monkeypatch.undo()
+                admin.delete_federation(name, confirm=name)
+                return status
+
+            monkeypatch.setattr(first.admin, "find_phase", find_phase_before_deletion)
+            files.clear_deletion(name, status.history_id)
+    run_command(first, "federation", "restore", path)
+    assert "--undelete" in resume_federation(first, name, "--trust-credentials", exit_code=1)
+
+
 def test_status_during_a_replacement_reports_no_rollback(first, name, path):
     first.admin.revoke_client(name, "a")
     with StallingAdmin(

@@ -156,6 +156,11 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     help="Keep this client's data, because its erasure was meant for a copy. Repeatable.",
 )
 @click.option(
+    "--skip-rollbacks",
+    is_flag=True,
+    help="Serve the backup's models, although a later rollback replaced them.",
+)
+@click.option(
     "--change-log",
     "log_paths",
     type=EXISTING_FILE,
@@ -178,6 +183,7 @@ def resume_federation(
     trust_credentials: bool,
     undelete: bool,
     skipped_erasure_ids: tuple[str, ...],
+    skip_rollbacks: bool,
     log_paths: tuple[Path, ...],
     branch_ids: tuple[str, ...],
 ) -> None:
@@ -187,7 +193,7 @@ def resume_federation(
     """
 
     def confirm_changes(missing: MissingChanges, is_permitted: bool) -> None:
-        _print_missing_changes(name, missing, skipped_erasure_ids)
+        _print_missing_changes(name, missing, skipped_erasure_ids, skip_rollbacks)
         action = "start the rehearsal" if rehearsal else "repeat these changes and admit its clients"
         if is_permitted and not confirm and click.prompt(f"Type the federation's name to {action}") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
@@ -199,6 +205,7 @@ def resume_federation(
         undelete=undelete,
         trust_credentials=trust_credentials,
         skipped_erasure_ids=skipped_erasure_ids,
+        skip_rollbacks=skip_rollbacks,
         change_logs=[_read_changes(path, name, admin.get_phase(name).origin_id) for path in log_paths],
         accepted_branch_ids=branch_ids,
         confirm_changes=confirm_changes,
@@ -321,7 +328,10 @@ def _print_progress(text: str) -> None:
 
 
 def _print_missing_changes(
-    name: str, missing: MissingChanges, skipped_erasure_ids: tuple[str, ...] = ()
+    name: str,
+    missing: MissingChanges,
+    skipped_erasure_ids: tuple[str, ...] = (),
+    skips_rollbacks: bool = False,
 ) -> None:
     report = missing.report
     click.echo(
@@ -336,6 +346,8 @@ def _print_missing_changes(
         "enrolled or rotated": list(missing.token_hashes),
     }.items():
         click.echo(f"  {text}: {', '.join(client_ids) or ('unknown' if missing.unknown_cause else 'none')}")
+    for rollback in [] if skips_rollbacks else missing.rollbacks:
+        click.echo(f"  rolled back to: {format_time(rollback.point_time_ms / 1000)}")
     for key, value in missing.settings.items():
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
     if missing.extension_count:

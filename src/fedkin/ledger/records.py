@@ -18,6 +18,7 @@ from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.members import Member
 from fedkin.protocol.messages import FederationSettings, Location, Phase
+from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.transfer import (
     Age,
@@ -247,6 +248,16 @@ class FenceRecord(_Record, frozen=True):
     """One bit for each client index, the highest bit of a byte first."""
     expected_expired_at_s: float
     """Of the retention under which the sender has found all inputs."""
+    logged: LoggedRollback | None = None
+    """None if it repeats a rollback after a restore."""
+
+
+class RollbackLogRecord(_Record, frozen=True):
+    """A restored federation has repeated a rollback that its backup lacks, or does not need to."""
+
+    federation: str
+    history: HistoryKey
+    logged: LoggedRollback
 
 
 class CopiedModelsRecord(_Record, frozen=True):
@@ -576,6 +587,7 @@ Record: TypeAlias = (
     | IncarnationRecord
     | ProgressRecord
     | FenceRecord
+    | RollbackLogRecord
     | CopiedModelsRecord
     | ModelReadRecord
     | PartitionRecord

@@ -23,6 +23,7 @@ from fedkin.ledger.replacement_types import RollbackJob
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import FederationSettings, Location, Phase, Shape
+from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from fedkin.protocol.transfer import (
     MAX_COUNTER,
@@ -188,6 +189,7 @@ class Lifecycle(msgspec.Struct, array_like=True):
     rollback: RollbackJob | None = None
     """The last one."""
     copied_model_count: int = 0
+    rollback_log: list[LoggedRollback] = []
 
     @property
     def pending_rollback(self) -> RollbackJob | None:

@@ -45,6 +45,7 @@ from fedkin.ledger.records import (
     RenewalRecord,
     ResizeRecord,
     ResizeStepRecord,
+    RollbackLogRecord,
     RollbackRecord,
     RoundRecord,
     SettingsRecord,
@@ -165,6 +166,8 @@ class StateMachine:
                 return Outcome(replacement.apply_fence(state, changes, record))
             case CopiedModelsRecord():
                 return Outcome(replacement.apply_copied_models(state, changes, record))
+            case RollbackLogRecord():
+                return Outcome(replacement.apply_rollback_log(state, changes, record))
             case ModelReadRecord():
                 return Outcome(replacement.apply_model_read(state, changes, record))
             case PartitionRecord():

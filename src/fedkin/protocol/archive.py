@@ -18,6 +18,7 @@ from msgspec import Meta, Struct
 
 from fedkin.protocol.admin import CredentialState, StaleReads
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location
+from fedkin.protocol.rollback_log import RollbackLog
 from fedkin.protocol.schema import compute_digest
 from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus, UnixTime
 
@@ -99,6 +100,7 @@ class ControlRecord(ArchiveObject, frozen=True):
     time_ms: Counter = 0
     """Unix time of the write. It is the only field in which two nodes' copies of a record differ."""
     extension_count: int = 0
+    rollback_log: RollbackLog = []
 
 
 class BackupProgress(Struct, frozen=True, array_like=True):
@@ -159,6 +161,10 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """Accept a chain that is incomplete, or that ends with a move."""
     undeletes: bool = False
     min_counter_floor: CounterFloor = 0
+    rollback_log: RollbackLog = []
+    """Rollbacks that the sender knows of, in addition to the archive's."""
+    skips_rollbacks: bool = False
+    """Keep the backup's models, although a later rollback replaced them."""
 
 
 class TakeOverResult(Struct, frozen=True):

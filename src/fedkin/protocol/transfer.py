@@ -12,6 +12,7 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta, Struct
 
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Phase, Receipt, Shape
+from fedkin.protocol.rollback_log import RollbackLog
 from fedkin.protocol.schema import TensorSpec
 
 MSGPACK_TYPE = "application/vnd.msgpack"
@@ -172,6 +173,7 @@ class ExportSummary(Struct, frozen=True):
     """See `PhaseStatus`. After a restore it is later than every client's."""
     extension_count: Counter = 0
     """The rows belong to a definition with this many `earlier_shapes`."""
+    rollback_log: RollbackLog = []
 
 
 class PageRows(Struct, frozen=True):
@@ -272,6 +274,7 @@ class PhaseStatus(Struct, frozen=True):
     backfill: BackfillCursor | None = None
     """Set while the old uploads and lineages of its import are incomplete."""
     extension_count: int = 0
+    rollback_log: RollbackLog = []
 
     @property
     def has_served(self) -> bool:

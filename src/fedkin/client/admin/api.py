@@ -267,6 +267,10 @@ class AdminApi:
                 f"the change is committed, but may be incomplete; repeat it: {error}"
             ) from error
 
+    def wait_for_changes(self, name: str, *, invalidates_tokens: bool = True) -> None:
+        """Return once the federation's earlier changes are complete. See `wait_for_archive`."""
+        self.wait_for_archive(name, invalidates_tokens=invalidates_tokens)
+
     def wait_for_archive(self, name: str, *, invalidates_tokens: bool) -> None:
         """Return once the archive has the federation's changes from before this call.
 

@@ -118,7 +118,7 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
-        status, is_end_saved = self.find_phase(name), False
+        status, needs_end, is_end_saved = self.find_phase(name), False, False
         if status and status.history_id:
             time_ms = self.local_files.save_before_removal(name, status) if confirm == name else None
             path = add_query(
@@ -128,7 +128,9 @@ class AdminClient(TokenApi, ReplacementApi):
                 generation=status.generation,
                 credential_time_ms=time_ms,
             )
-            if time_ms is not None:  # First, so that no interruption loses it.
+            if (
+                needs_end := time_ms is not None and status.has_served
+            ):  # First, so that no interruption loses it.
                 is_end_saved = self.local_files.save_end(name, "deleted")
         else:  # The request only confirms a deletion, so it names a history that no federation has.
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
@@ -142,6 +144,8 @@ class AdminClient(TokenApi, ReplacementApi):
             if not self.local_files.save_end(name, "deleted"):  # Otherwise a rollback has removed it.
                 raise
             return
+        if needs_end:  # A concurrent deletion that was refused may have cleared it.
+            self.local_files.save_end(name, "deleted")
         self.wait_for_archive(name, invalidates_tokens=True)
 
     def enroll_clients(
@@ -222,9 +226,8 @@ class AdminClient(TokenApi, ReplacementApi):
             self.wait_for_changes(federation)
 
     def wait_for_changes(self, name: str, *, invalidates_tokens: bool = True) -> None:
-        """Return once the federation's earlier changes are complete. See `wait_for_archive`."""
         self.local_files.save_federation(name)
-        self.wait_for_archive(name, invalidates_tokens=invalidates_tokens)
+        super().wait_for_changes(name, invalidates_tokens=invalidates_tokens)
 
     def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
         """Revoke a client, erase its data irreversibly, and rebuild the current models that used it.
@@ -260,6 +263,7 @@ class AdminClient(TokenApi, ReplacementApi):
         undelete: bool = False,
         trust_credentials: bool = False,
         skipped_erasure_ids: Collection[str] = (),
+        skip_rollbacks: bool = False,
         change_logs: Sequence[ChangeLog] = (),
         accepted_branch_ids: Collection[str] = (),
         confirm_changes: Callable[[MissingChanges, bool], None] = lambda missing, is_permitted: None,
@@ -281,6 +285,7 @@ class AdminClient(TokenApi, ReplacementApi):
             skipped_erasure_ids,
             change_logs,
             accepted_branch_ids,
+            skip_rollbacks,
         ).resume_federation(confirm_changes)
 
     def _set_token_hashes(

@@ -62,9 +62,15 @@ class LocalFiles:
 
         Return the `credential_time_ms` that the removal must name, so that a later change rejects it.
         """
-        if not (status.has_served and status.archive_state == "none"):
+        if status.archive_state != "none" or not (status.has_served or status.phase == "suspended"):
             return None
-        self.save_federation(name, includes_suspended=True)
+        if status.has_served:
+            self.save_federation(name, includes_suspended=True)
+        elif self._states:  # Of a backup that was never resumed, only the changes since its restore count.
+            clients = [client for client in self._admin.list_clients(name) if client.is_overriding]
+            if clients:
+                state = SavedState.from_clients(0, name, status, clients)
+                self._states.save_state(state, lambda new, old: old.add_credentials(new))
         return status.credential_time_ms
 
     def check_federation(self, name: str) -> None:
@@ -96,6 +102,9 @@ class LocalFiles:
             state = self._states.load_state(name, status.origin_id, history_id)
             if state and state.end == "deleted":
                 self._states.save_state(replace(state, end=None), SavedState.add_credentials)
+                # A concurrent deletion may have ended meanwhile, and have relied on that mark.
+                if not self._admin.find_phase(name):
+                    self.save_end(name, "deleted")
 
     def list_lost_federations(self, present_names: Collection[str]) -> list[str]:
         """Return those that have served in this cluster, which has no record of them."""

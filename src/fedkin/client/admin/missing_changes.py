@@ -8,6 +8,7 @@ import msgspec
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.rollback_log import LoggedRollback, is_point_before, list_missing_rollbacks
 from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus
 
 
@@ -23,6 +24,7 @@ class LocalChanges:
     is_deleted: bool = False
     warnings: list[str] = field(default_factory=list)
     extension_count: int = 0
+    rollback_log: list[LoggedRollback] = field(default_factory=list)
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
         for client_id, state in states.items():
@@ -87,6 +89,13 @@ class MissingChanges:
         """The number of later extensions. They are reported, since neither source has their parameters."""
         latest_count = self.plan.head.extension_count if self.plan.head else self.local.extension_count
         return max(0, latest_count - self.status.extension_count)
+
+    @property
+    def rollbacks(self) -> list[LoggedRollback]:
+        """The later rollbacks to a point before the backup."""
+        archived = self.plan.head.rollback_log if self.plan.head else []
+        missing = list_missing_rollbacks(self.status.rollback_log, archived, self.local.rollback_log)
+        return [each for each in missing if is_point_before(each, self.report.round_id, self.report.time_s)]
 
     def compute_counter_floor(self, time_s: float) -> int:
         """Return a number above every version that the backup, the files or the clock's `time_s` know of."""

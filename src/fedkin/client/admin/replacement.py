@@ -60,7 +60,7 @@ class ReplacementApi(AdminApi):
         if confirm != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         target = _create_target(to, to_round, client_ids)
-        status = self._wait_for_rollback(name, self.get_rollback_status(name), on_progress)
+        status = self.wait_for_rollback(name, self.get_rollback_status(name), on_progress)
         request = RollbackRequest(
             target, status.history_id, status.generation, secrets.token_hex(16), allow_expired
         )
@@ -68,7 +68,8 @@ class ReplacementApi(AdminApi):
             create_json_request("POST", f"{get_path(name)}/rollback", request), RollbackStatus
         )
         try:
-            return self._wait_for_rollback(name, status, on_progress)
+            self.wait_for_changes(name, invalidates_tokens=False)
+            return self.wait_for_rollback(name, status, on_progress)
         except UnavailableError as error:
             raise OutcomeUnknownError(
                 f"the rollback has started, and the cluster will finish it: {error}"
@@ -95,8 +96,11 @@ class ReplacementApi(AdminApi):
         body = FirstModelRequest(like, self.get_client_status(federation, client_id).version)
         return self._fetch_message(create_json_request("PUT", path, body), Replacement)
 
-    def _wait_for_rollback(
-        self, name: str, status: RollbackStatus, on_progress: Callable[[RollbackStatus], None]
+    def wait_for_rollback(
+        self,
+        name: str,
+        status: RollbackStatus,
+        on_progress: Callable[[RollbackStatus], None] = lambda status: None,
     ) -> RollbackStatus:
         started = status
         while status.pending_count and status.generation == started.generation:

@@ -7,7 +7,6 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from fedkin.client.admin.api import AdminApi
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import (
     LocalChanges,
@@ -15,9 +14,10 @@ from fedkin.client.admin.missing_changes import (
     compute_missing_changes,
     select_missing_states,
 )
+from fedkin.client.admin.replacement import ReplacementApi
 from fedkin.migrations.client.legacy_logs import ChangeLog, add_logged_changes
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
-from fedkin.protocol.archive import TakeOverRequest
+from fedkin.protocol.archive import TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
 from fedkin.protocol.transfer import PhaseStatus
 
@@ -26,7 +26,7 @@ from fedkin.protocol.transfer import PhaseStatus
 class Resumption:
     """One `federation resume`. See `AdminClient.resume_federation` for the options."""
 
-    admin: AdminApi
+    admin: ReplacementApi
     files: LocalFiles
     name: str
     is_rehearsal: bool = False
@@ -35,6 +35,7 @@ class Resumption:
     skipped_erasure_ids: Collection[str] = ()
     change_logs: Sequence[ChangeLog] = ()
     accepted_branch_ids: Collection[str] = ()
+    skips_rollbacks: bool = False
 
     def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
         """`confirm_changes` also learns whether the resumption is permitted, and raises to cancel it."""
@@ -58,8 +59,10 @@ class Resumption:
             self.trusts_credentials,
             self.undeletes,
             missing.compute_counter_floor(time.time()),
+            missing.local.rollback_log,
+            self.skips_rollbacks,
         )
-        dependent_ids = self.admin.take_over_federation(self.name, request).dependent_ids
+        dependent_ids = self._take_over_federation(request, bool(missing.rollbacks)).dependent_ids
         self.files.save_federation(self.name, overwrites=True)
         self.admin.rebuild_models(self.name, dependent_ids)
 
@@ -72,6 +75,17 @@ class Resumption:
             logs.append(self.files.read_change_log(self.name, status.origin_id))
         add_logged_changes(local, logs, self.accepted_branch_ids, status, clients, report.time_s)
         return compute_missing_changes(status, report, clients, plan, local)
+
+    def _take_over_federation(self, request: TakeOverRequest, has_rollbacks: bool) -> TakeOverResult:
+        """A repeated rollback can outlast the timeout of a request."""
+        while has_rollbacks:
+            try:
+                return self.admin.take_over_federation(self.name, request)
+            except UnavailableError:
+                if not (status := self.admin.get_rollback_status(self.name)).pending_count:
+                    break
+                self.admin.wait_for_rollback(self.name, status)
+        return self.admin.take_over_federation(self.name, request)
 
     def _find_refusal(self, missing: MissingChanges) -> Exception | None:
         if unknown_ids := set(self.skipped_erasure_ids) - set(missing.erased_ids):

@@ -18,6 +18,7 @@ from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.rollback_log import RollbackLog, merge_rollbacks
 from fedkin.protocol.transfer import Counter, PhaseStatus, UnixTime, get_cluster_id
 
 SUFFIX = ".federations"
@@ -42,6 +43,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     """By client_id, the `erased_sequence` of an erasure by release 0.2.0, which has no time."""
     end: Literal["deleted", "moved"] | None = None
     extension_count: Counter = 0
+    rollback_log: RollbackLog = []
 
     @classmethod
     def from_clients(
@@ -62,18 +64,20 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
                 if each.erased_sequence and not each.erased_time_ms
             },
             extension_count=status.extension_count,
+            rollback_log=status.rollback_log,
         )
 
     def add_credentials(self, other: "SavedState") -> "SavedState":
         changes = LocalChanges(dict(self.credentials))
         changes.add_states(other.credentials)
-        return msgspec.structs.replace(self, credentials=changes.states)
+        rollback_log = merge_rollbacks(self.rollback_log, other.rollback_log)
+        return msgspec.structs.replace(self, credentials=changes.states, rollback_log=rollback_log)
 
     def create_changes(self, clients: list[ClientSummary]) -> LocalChanges:
         changes = LocalChanges(
             dict(self.credentials), self.time_s, self.counter_floor, self.settings, self.end == "deleted"
         )
-        changes.extension_count = self.extension_count
+        changes.extension_count, changes.rollback_log = self.extension_count, self.rollback_log
         for client in clients:
             if client.erased_sequence < self.undated_erasures.get(client.client_id, 0):
                 changes.add_states({client.client_id: CredentialState(0, 0, None, 1)})

@@ -12,8 +12,10 @@ from fedkin.ledger.records import (
     CredentialRecord,
     ErasureRecord,
     ExtensionRecord,
+    FenceRecord,
     PartitionRecord,
     PhaseRecord,
+    RollbackLogRecord,
     SettingsRecord,
 )
 from fedkin.ledger.state import Client, Federation, LedgerState
@@ -23,7 +25,14 @@ from fedkin.protocol.messages import Phase
 from fedkin.protocol.schema import compute_digest
 
 ControlChange = (
-    CredentialRecord | ErasureRecord | ExtensionRecord | PartitionRecord | SettingsRecord | PhaseRecord
+    CredentialRecord
+    | ErasureRecord
+    | ExtensionRecord
+    | PartitionRecord
+    | SettingsRecord
+    | PhaseRecord
+    | FenceRecord
+    | RollbackLogRecord
 )
 
 _ARCHIVED_PHASES: dict[Phase, ArchivedPhase] = {
@@ -118,6 +127,7 @@ def _create_record(
         credentials={client.client_id: _describe_credential(client) for client in clients},
         base_index=chain.first_index if chain.archived_round_id or not chain.has_later_changes else None,
         extension_count=len(federation.definition.earlier_shapes),
+        rollback_log=lifecycle.rollback_log,
     )
 
 

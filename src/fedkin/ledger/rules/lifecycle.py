@@ -138,6 +138,7 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
     lifecycle.restore_point, lifecycle.change_logs = summary.restore_point, summary.change_logs
     lifecycle.backup_time_s, lifecycle.counter_floor = summary.backup_time_s, summary.counter_floor
     lifecycle.credential_time_ms = max(lifecycle.credential_time_ms, summary.credential_time_ms)
+    lifecycle.rollback_log = summary.rollback_log
     if record.phase == "suspended":
         lifecycle.restore_point, lifecycle.backup_time_s = (summary.round_id, summary.time_s), summary.time_s
         raise_counters(state, changes, federation, record.counter_floor)

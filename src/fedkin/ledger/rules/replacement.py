@@ -13,13 +13,21 @@ import numpy as np
 from fedkin.attention.profiles import upgrade_profile
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.packing import UPLOAD_STRUCT, unpack_upload
-from fedkin.ledger.records import Blend, CopiedModelsRecord, FenceRecord, ModelReadRecord, PartitionRecord
+from fedkin.ledger.records import (
+    Blend,
+    CopiedModelsRecord,
+    FenceRecord,
+    ModelReadRecord,
+    PartitionRecord,
+    RollbackLogRecord,
+)
 from fedkin.ledger.replacement_types import FENCED_VERSION, CopiedModel, RollbackJob
 from fedkin.ledger.rules import lifecycle
 from fedkin.ledger.rules.validation import check_counters, check_model
 from fedkin.ledger.state import Client, Federation, LedgerState, Model, Upload
 from fedkin.protocol.messages import Replacement
 from fedkin.protocol.names import validate_name
+from fedkin.protocol.rollback_log import LoggedRollback, merge_rollbacks
 from fedkin.protocol.transfer import UnixTime
 
 MAX_REPLACEMENT_COUNT = 16
@@ -56,8 +64,20 @@ def apply_fence(state: LedgerState, changes: Changes, record: FenceRecord) -> Ve
     for client in map(federation.clients_by_index.__getitem__, indexes):
         client.min_base_version = FENCED_VERSION
         changes.mark_client_changed(federation, client, position)
+    if record.logged:
+        _log_rollback(state, federation, record.logged)
     state.cluster.expiry_scans.pop(federation.name, None)
     _invalidate_selections(changes, federation)
+    return Verdict.APPLIED
+
+
+def apply_rollback_log(state: LedgerState, changes: Changes, record: RollbackLogRecord) -> Verdict:
+    if not (federation := state.federations.get(record.federation)):
+        return Verdict.UNKNOWN_TARGET
+    if federation.lifecycle.phase != "suspended":
+        return Verdict.NOT_ACTIVE
+    _log_rollback(state, federation, record.logged)
+    changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 
 
@@ -140,6 +160,11 @@ def is_input_permitted(client: Client, owner: Client, sequence: int) -> bool:
     """Whether an upload of `owner` may be in a new version of `client`, if it is retained."""
     is_neighbor = bool(owner.token_hash) and owner.partition == client.partition
     return sequence > owner.erased_sequence and (is_neighbor or owner is client)
+
+
+def _log_rollback(state: LedgerState, federation: Federation, logged: LoggedRollback) -> None:
+    logged = msgspec.structs.replace(logged, start_round_id=federation.get_round_id(state.cluster.position))
+    federation.lifecycle.rollback_log = merge_rollbacks(federation.lifecycle.rollback_log, [logged])
 
 
 def _invalidate_selections(changes: Changes, federation: Federation) -> None:

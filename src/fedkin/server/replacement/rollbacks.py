@@ -1,6 +1,7 @@
 """Plans and starts a rollback. `fedkin.server.replacement.driver` completes it."""
 
 import asyncio
+import zlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from fedkin.protocol.errors import (
     UnavailableError,
 )
 from fedkin.protocol.replacement import RollbackPlan, RollbackRequest, RollbackStatus, RollbackTarget
+from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.replacement.copies import CopyPlan, plan_copy
@@ -68,7 +70,7 @@ class RollbackService:
             return (await self._create_plan(federation, target))[0]
 
     async def start_rollback(
-        self, name: str, request: RollbackRequest, precondition: Precondition
+        self, name: str, request: RollbackRequest, precondition: Precondition, *, is_repeated: bool = False
     ) -> RollbackStatus:
         async with self._lock:
             federation = await self._admin.read_changeable_federation(name, precondition)
@@ -84,6 +86,10 @@ class RollbackService:
             plan, point, (sources, uploads) = await self._create_plan(federation, request.target)
             mask = np.zeros(len(federation.clients), bool)
             mask[[source.client.index for source in sources]] = True
+            client_mask = np.packbits(mask).tobytes()
+            logged = (
+                None if is_repeated else await self._create_log_entry(federation, request, point, client_mask)
+            )
             while True:
                 if not request.allows_expired and (
                     expired_ids := plan.expired_ids or _list_expired_ids(federation, sources, uploads)
@@ -95,8 +101,9 @@ class RollbackService:
                     status.generation,
                     request.request_id,
                     point,
-                    np.packbits(mask).tobytes(),
+                    client_mask,
                     federation.retention.expired_at_s,
+                    logged,
                 )
                 verdict = (await self._context.ledger.commit(record)).verdict
                 if verdict is Verdict.APPLIED:
@@ -106,6 +113,27 @@ class RollbackService:
                     or self._context.state.federations.get(name) is not federation
                 ):
                     raise UnavailableError(f"the ledger rejected the rollback: {verdict.value}")
+
+    async def _create_log_entry(
+        self, federation: Federation, request: RollbackRequest, point: RollbackPoint, client_mask: bytes
+    ) -> LoggedRollback:
+        log, point_time_ms = federation.lifecycle.rollback_log, point.time_ms
+        if request.target.round_id is not None:
+            uploads = await asyncio.to_thread(
+                self._context.replica.database.history.find_uploads, [point.upload_id], federation.name
+            )
+            times_ms = [int(1000 * upload.received_at_s) for upload in uploads]
+            times_ms += [each.time_ms for each in log if each.start_round_id <= point.round_id]
+            point_time_ms = max(times_ms, default=0)
+        return LoggedRollback(
+            request.request_id,
+            max([get_time_ms(), *(each.time_ms + 1 for each in log)]),
+            0,
+            point_time_ms,
+            request.target.round_id,
+            request.allows_expired,
+            zlib.compress(client_mask),
+        )
 
     async def _create_plan(
         self, federation: Federation, target: RollbackTarget

@@ -106,4 +106,5 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         archive_state=get_archive_state(config, state, federation.name),
         backfill=backfill.get_cursor() if (backfill := lifecycle.pending_backfill) else None,
         extension_count=len(federation.definition.earlier_shapes),
+        rollback_log=lifecycle.rollback_log,
     )

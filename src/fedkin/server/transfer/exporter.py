@@ -109,6 +109,7 @@ class Exporter:
             lifecycle.counter_floor,
             credential_time_ms=lifecycle.credential_time_ms,
             extension_count=len(federation.definition.earlier_shapes),
+            rollback_log=lifecycle.rollback_log,
         )
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id, encoded_clients)
 

@@ -21,6 +21,7 @@ from fedkin.protocol.archive import (
     TakeOverResult,
 )
 from fedkin.protocol.errors import ConfigurationError, ConflictError, UnavailableError
+from fedkin.protocol.rollback_log import list_missing_rollbacks
 from fedkin.protocol.transfer import COUNTER_MARGIN
 from fedkin.server.archive.archiver import Archiver
 from fedkin.server.archive.objects import RESET_ADVICE, ArchiveContentError
@@ -28,6 +29,7 @@ from fedkin.server.archive.owners import OwnerMonitor
 from fedkin.server.archive.writer import read_progress
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, check_generation
+from fedkin.server.replacement.repetition import RollbackRepeater
 from fedkin.server.state.phases import compute_counter_floor, create_phase_status, get_history_id, has_archive
 
 _ARCHIVE_TIMEOUT_S = 10.0
@@ -45,6 +47,7 @@ class TakeOverService:
         self._node = node
         self._context = node.context
         self._owners = OwnerMonitor()
+        self._repeater = RollbackRepeater(node.context, node.admin)
 
     async def get_plan(self, name: str, *, is_rehearsal: bool) -> TakeOverPlan:
         federation = await self._node.admin.read_federation(name)
@@ -94,6 +97,15 @@ class TakeOverService:
         )
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
             await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
+        federation = self._get_suspended_federation(name, precondition)
+        if missing := list_missing_rollbacks(
+            federation.lifecycle.rollback_log,
+            plan.head.rollback_log if plan.head else [],
+            request.rollback_log,
+        ):
+            if not request.skips_rollbacks:
+                await self._repeater.repeat_rollbacks(name, missing, precondition)
+            await self._repeater.log_rollbacks(federation, missing)
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
         lifecycle = self._get_suspended_federation(name, precondition).lifecycle

@@ -1,0 +1,99 @@
+"""A restore from a backup with models that a later rollback replaced repeats that rollback."""
+
+import time
+import zlib
+
+import pytest
+
+from fedkin import ModelReplacedError
+from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.rollback_log import MAX_LOGGED_ROLLBACK_COUNT, LoggedRollback, list_missing_rollbacks
+from fedkin.server.replacement.repetition import assign_clients
+from fedkin.testing import LocalCluster
+from tests.replacement.fleet import Fleet, list_contents
+from tests.transfer.commands import run_command
+
+
+def create_corrupt_backup(cluster, name, path):
+    """Return the fleet, and its last good round with that round's time and models."""
+    fleet = Fleet(cluster, name, 3)
+    round_id, time_s, models = fleet.run_rounds(3), time.time() + 0.001, list(fleet.models)
+    time.sleep(0.002)
+    fleet.run_rounds(2, is_corrupt=True)
+    run_command(cluster, "federation", "backup", name, path)
+    return fleet, round_id, time_s, models
+
+
+def restore_backup(cluster, name, path, *options):
+    run_command(cluster, "federation", "restore", path, "--replace")
+    return run_command(cluster, "federation", "resume", name, "--confirm", name, *options)
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+@pytest.mark.parametrize("target", ["round", "time"])
+def test_restore_repeats_a_later_rollback_once(has_archive, target, name, tmp_path):
+    options = [] if has_archive else ["--trust-credentials"]
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        fleet, round_id, time_s, expected = create_corrupt_backup(cluster, name, tmp_path / "backup")
+        fleet.roll_back(**{"to_round": round_id} if target == "round" else {"to": time_s})
+        corrupt_parameters = fleet.train(fleet.models[0])
+        for _ in range(2):
+            assert "rolled back to" in restore_backup(cluster, name, tmp_path / "backup", *options)
+            with pytest.raises(ModelReplacedError):
+                fleet.clients[0].sync(corrupt_parameters)
+            assert list_contents(fleet.read_models()) == list_contents(expected)
+
+        fleet.run_rounds(2)
+        expected = list(fleet.models)
+        run_command(cluster, "federation", "backup", name, tmp_path / "later")
+        assert "rolled back to" not in restore_backup(cluster, name, tmp_path / "later", *options)
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+        assert "rolled back to" in restore_backup(cluster, name, tmp_path / "backup", *options)
+
+
+def test_another_cluster_repeats_the_rollback_of_a_list_from_the_archive(cluster, archive, name, tmp_path):
+    fleet, round_id, _, good_models = create_corrupt_backup(cluster, name, tmp_path / "backup")
+    expected = [fleet.models[0], good_models[1], fleet.models[2]]
+    fleet.roll_back(to_round=round_id, client_ids=["store-1"])
+    cluster.admin.suspend_federation(name)
+    with LocalCluster(3, archive=archive) as other:
+        restore_backup(other, name, tmp_path / "backup")
+        versions = {each.client_id: each.version for each in other.admin.list_clients(name)}
+        digests = [other.admin.get_lineage(name, *item).digest for item in versions.items()]
+    assert digests == [model.digest for model in expected]
+
+
+@pytest.mark.parametrize("cause", ["undone", "skipped"])
+def test_backup_keeps_its_models_if_the_rollback_is_undone_or_skipped(cause, cluster, name, tmp_path):
+    fleet, round_id, _, _ = create_corrupt_backup(cluster, name, tmp_path / "backup")
+    expected, later_round_id = list(fleet.models), fleet.run_rounds(1)
+    fleet.roll_back(to_round=round_id)
+    if cause == "undone":
+        fleet.roll_back(to_round=later_round_id)
+    restore_backup(cluster, name, tmp_path / "backup", *["--skip-rollbacks"] * (cause == "skipped"))
+    assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def create_rollback(time_ms, point_time_ms, mask=b"\xff"):
+    return LoggedRollback(str(time_ms), time_ms, 0, point_time_ms, None, False, zlib.compress(mask))
+
+
+def test_each_client_gets_the_earliest_missing_rollback_that_is_not_undone():
+    present, first = create_rollback(10, 5), create_rollback(30, 20, b"\xe0")
+    undoing, later = create_rollback(40, 29, b"\x80"), create_rollback(50, 45, b"\x50")
+    assert assign_clients([present], [first, undoing, later], 10) == [
+        (first, [1, 2]),
+        (undoing, [0]),
+        (later, [3]),
+    ]
+    assert assign_clients([create_rollback(60, 20)], [first], 3) == []
+
+
+def test_rollback_that_a_full_log_has_dropped_is_not_missing():
+    dropped, *present = (create_rollback(index, 0) for index in range(MAX_LOGGED_ROLLBACK_COUNT + 1))
+    assert list_missing_rollbacks(present, [dropped, *present[:-1]]) == []
+
+
+def test_damaged_mask_is_a_clear_error():
+    with pytest.raises(ConflictError, match="compressed_mask"):
+        assign_clients([], [LoggedRollback("id", 2, 0, 1, None, False, b"damaged")], 3)
