@@ -20,6 +20,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [The durability rule and the choice of code](durability-rule.md) | Partly replaced: the choice of code by [grid](grid.md) |
 | [Layouts, their conversion, and repair in bulk](layouts.md) | |
 | [A lost slice](lost-slice.md) | |
+| [The sync path's reactions to failures and load](sync-path-limits.md) | |
 | [Checking that a model has every chosen neighbor](complete-models.md) | |
 | [The transport between nodes](peer-transport.md) | Partly replaced: the last section is about the transport of 0.2.0 |
 | [The HTTP server](http-server.md) | Partly replaced: the first sections are about Granian, which was removed after 0.2.0 |
