@@ -80,3 +80,21 @@ unsynced, and is verified by its digest when read.
 
 A retry names its digest, and a node that has the upload answers before the body. For a sync it answers `model_pending`
 rather than the model: a blend would leave the request unaccepted for long, and the race would start the same blend elsewhere.
+
+## The thresholds of release 0.5.0
+
+The client id orders the endpoints, so clients spread evenly.
+
+| Observation | Reaction |
+|---|---|
+| A failure, a refusal or a proxy's own error page | The next endpoint, or the one that the node names. After the last, backoff up to 1 s (rising to 4 s between 15 and 60 s), and at least `Retry-After`. |
+| No answer for 0.15 s (0.45 s after a handshake) | Offer the request to further endpoints, in three steps: up to six, or three after a handshake. The first to answer gets the body. |
+| Overload | Wait for the time that the node assigns, or else for `Retry-After`. |
+| 0.3 s of silence after the body | Probe `/servingz`, and resend if only another node serves. A saved body is not sent again. |
+| Probes succeed, but the request is unaccepted after 1.5 s | A new connection, for which a load balancer may pick another node. A read at a node's own URL waits, if there are other endpoints. |
+| Nothing for 10 s plus the body's time (the longer of all of it at 32 KB/s, and 256 KiB at 6 KB/s) | The next endpoint. |
+
+Delays grow with the response times. Behind one load balancer address, only the last rule detects a node that freezes after accepting a body,
+so listing several endpoints is faster.
+
+With `ca_certificate`, the key exchange uses P-256 to spare the nodes' CPU, and the system's groups if that fails.

@@ -95,3 +95,17 @@ before the last changes to the weighting rule and the forecaster, and were not r
 
 Fashion-MNIST ran only at 59754ba, with the rule of 0.1.0: after 42 syncs `int8` changed an error of 7.18% by -0.37%
 (`python -m experiments.encoding.quality --fleets fashion --seeds 0 1 2 --rounds 60`).
+
+## Accuracy in development versions
+
+The change in held-out error against `float32`, over three seeds.
+The table is from [development versions](#commits-of-the-published-figures) with earlier rules: its first row from before 0.3.0, and the rest from before 0.2.0.
+
+| Data | Syncs per store | Change | `python -m experiments.encoding.quality` with |
+|---|---|---|---|
+| 38 synthetic fleets | 40 | -0.12 to +0.24% | |
+| Four real chains | 40 | -0.02 to +0.01% | `--fleets FILE --stores 30` |
+| Orange juice | 3,000 | -0.03% | `--fleets FILE --stores 6 --rounds 4286` |
+| Two synthetic fleets | 3,000 | +0.21% and +0.39% | `--fleets types-few-steps small-fleet --rounds 4286` |
+
+With ten seeds, `small-fleet` changes by +0.54%, and by chance alone by +0.37% (`--encodings control`).

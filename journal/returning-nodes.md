@@ -97,3 +97,24 @@ member ID and voted again 10 s after space returned, and likewise after a restar
 - **NOSPACE never cleared.** The first version defragmented when `dbSizeInUse` was low. After a trim under the
   alarm it never did, and the test timed out. bbolt releases freed pages only in later write transactions, which
   the alarm refuses. Under the alarm the node now defragments unconditionally, at most a tenth of the time.
+
+## The thresholds of release 0.5.0
+
+The manual says what an operator does. These are the node's own reactions.
+
+| Failure | What happens |
+|---|---|
+| Pause or partition | If the node led etcd, commits stall for about 0.2 s, or 0.1 s after a crash of its process, since the nodes start an election before `election_timeout_ms`. After a pause the node is `joining` until it has caught up |
+| A slow machine | The status calls it slow. It hands over etcd's leadership within 5 s |
+| etcd crashes or freezes | The node uses another member. It restarts a crashed one, and a frozen one after 25 s |
+| `etcd/membership` or `disk-marker.1` has a bad sector | The node takes its disk for an old one or a copy, and replaces its member. For the first file it exits instead while the others have no quorum |
+| etcd's data is corrupt | After three failed starts the node replaces its member, if etcd runs on an empty directory and the others have a quorum. It also replaces one that starts with another log than theirs |
+| `ledger.sqlite` cannot be read | A running node exits. At its start it copies a peer's if the others have a quorum. Otherwise it keeps the file, and starts once that is readable |
+| `ledger.sqlite` is damaged, or differs from a quorum's | A running node exits. At its start it copies a peer's. With a damaged or unreadable page, it exits and keeps its file while no peer has the whole history up to the log's trim point. A start checks all pages of a copied file, and of any up to 256 MiB. A one-node cluster needs a backup |
+| A file in `ledger-history/` is damaged, unreadable or deleted | The node logs `history_damaged`, and is `repairing` until it has those rows from a peer. It answers `unavailable` for them meanwhile, and a one-node cluster does until they expire. If no node has them, purges fail, and so does the copy to a replaced node, until they expire or you restore the federation with `--replace`. A damaged `.journal` at a start counts as a damaged `ledger.sqlite` |
+| A fragment is corrupt, unreadable or deleted | The node rebuilds it, and keeps the old bytes until then. Without another copy the upload is `unavailable` for 5 minutes of read errors, and then [lost](../docs/recovery.md#more-than-a-minority-of-disks-is-lost) until it is readable again |
+| The log's disk is full or hangs | The node drops log lines |
+
+A copied disk votes only in a timeline of copies from the same stop. If it starts after that timeline has begun, it gets a new member, unless the others lack a quorum for 10 s.
+A copy that was made after the timeline began also waits for all nodes that founded it. Of the members whose Raft logs are behind another's, at most f start before there is a quorum.
+If three nodes replace their disks in close succession and a request to etcd is delayed, etcd can have N - 2 voters until the next promotion.

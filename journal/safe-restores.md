@@ -91,7 +91,20 @@ has answered once. Going back at any later failure could reach an old cluster th
 
 `benchmarks/move.py --process-count 2`, with everything on four cores of a machine whose load average was 40 to 85. With 12,000 clients,
 `verify-backup` read 1.4 GB in 1.8 to 2.1 s. Comparing the log with the cluster took 0.3 to 1.0 s, and a logged revocation 0.1 to 0.4 s.
-[The manual](../docs/backup-and-move.md#measured-moves) has the moves. With the destination killed at each step, 239 calls timed out and succeeded when repeated.
+[The last section](#measured-moves) has the moves. With the destination killed at each step, 239 calls timed out and succeeded when repeated.
 
 One run on the sync path of 0.2.0, at a load average of 30 to 45, moved in 27 s and restored in 17 s, against 58 s and 20 s on the grid. The runs did not
 alternate, so I cannot tell the load from the path. 12,000 clients with 200,000 parameters were not run, for lack of disk space.
+
+## Measured moves
+
+`PYTHONPATH=. python benchmarks/move.py` moves from one node to five with TLS while clients sync, and [checks their history](../docs/promises.md).
+Each row is one run on four shared EPYC cores, with about one upload for each client. All passed. The last three rows were
+measured with the previous HTTP server.
+
+| Clients, `float32` parameters, syncs/s | Killed at each step | Move | Pause | Slowest sync | Backup, restore |
+|---|---|---|---|---|---|
+| 12,000, 20,000, 67 | Nothing | 57 s | 0.9 s | 7 s | 12 s, 17 s |
+| The same | The source | 65 s | 8.0 s | 21 s | 12 s, 24 s |
+| The same | The whole destination | 89 s | 19.9 s | 46 s | 15 s, 24 s |
+| 1,500, 200,000, 20 | Nothing | 20 s | 0.6 s | 5 s | 7 s, 11 s |
