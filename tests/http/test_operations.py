@@ -168,7 +168,7 @@ def test_metrics_count_syncs_errors_and_the_cpu_time_of_etcd(cluster, client):
     assert 0 < after["fedkin_disk_free_bytes"] <= after["fedkin_disk_total_bytes"]
 
 
-@pytest.mark.parametrize("file_name", ["deploy/alerts.yml", "docs/operator-guide.md"])
+@pytest.mark.parametrize("file_name", ["deploy/alerts.yml", "docs/monitoring.md"])
 def test_alerts_and_manual_name_only_existing_metrics(admin, file_name):
     exported_names = re.findall(r"# TYPE (\w+)", admin.send("GET", "/metrics").body.decode())
     used_names = set(re.findall(r"\bfedkin_[a-z_]+", (REPOSITORY / file_name).read_text()))
