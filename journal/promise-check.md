@@ -562,3 +562,12 @@ Neither the server nor the check was changed.
 
 **`Fedkin-Min-Version` on every upload** (`eb686199`) refused no upload that must be accepted. A restore raises each version above any earlier one, and a floor of 0 matters only after a rollback, which the status then shows.
 A new test syncs after two restores of an old backup, with a rollback before it, after it or never, from a running client, a restarted one and an empty state directory.
+
+## Three of these findings, fixed later
+
+- **A pause is no slow link.** A pause of either process lengthens one upload as a slow link does, but only the link does so again. So a slow upload counts once the next one is slow too,
+  at the higher of both rates, or if the download is slow, whose arrival times exclude a pause. The unconfirmed rate is kept for the next process. A link that is slow only upward costs one more plain upload.
+  Timing the body's parts on the node was not built: a buffering proxy hides them, and it adds work to every upload. Two paused uploads in a row still look like a slow link.
+- **Concurrent erasures.** The node now continues if another revocation or erasure came first and the client has no new data.
+- **`restore --from-archive` ignored `--previous` and `--origin`** if the cluster had an unresumed restore of another backup, and reported success. The command took any such restore for its own.
+  Now the node compares the chosen backup with the federation's source.

@@ -122,7 +122,11 @@ def test_restore_of_an_older_file_keeps_the_later_backup_until_an_erasure(tmp_pa
         with LocalCluster(1, archive=archive, node_settings=SETTINGS) as rehearsal:
             command = "federation", "restore", "--from-archive", "chain", "--previous"
             assert "has 1 previous" in run_command(rehearsal, *command, "--previous", exit_code=1)
+            run_command(rehearsal, *command[:-1])
+            assert "pass --replace" in run_command(rehearsal, *command, exit_code=1)
+            run_command(rehearsal, *command, "--replace")
             run_command(rehearsal, *command)
+            assert "pass --replace" in run_command(rehearsal, *command[:-1], exit_code=1)
             resume_federation(rehearsal, "chain", "--rehearsal")
             assert rehearsal.admin.get_upload("chain", clients[0].client_id, 2)["weight"][0] == 2
         assert count_backups(archive) == 2

@@ -15,6 +15,7 @@ import pytest
 
 from faults.shaped_link import DOWN, UP, ShapedLink
 from fedkin.client.http.link import Link
+from fedkin.client.sync.base_file import BaseFile
 from fedkin.protocol.differences import DifferenceDeclinedError
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.http.differences import BaseLoader
@@ -98,6 +99,23 @@ def test_client_detects_a_slow_link_and_sends_differences(single_node, create_fe
     )
 
 
+def test_pause_during_an_upload_makes_no_link_slow():
+    link = Link()
+    for duration_s in (0.2, 0.001, 0.2, 0.001):
+        link.record_upload(80_000, duration_s)
+        assert not link.is_slow
+    assert link == Link()
+
+
+def test_next_process_confirms_a_slow_upload(federation):
+    for expected_bytes_per_s in (None, 125_000):
+        with federation.create_client() as client:
+            base_file = BaseFile(client.directory)
+            base_file.link.record_upload(200_000, 1.6)
+            base_file.save_model(bytearray(8))
+            assert BaseFile(client.directory).link.upload_bytes_per_s == expected_bytes_per_s
+
+
 def test_slow_uplink_alone_is_detected():
     link = Link()
     link.record_download([(0.0, 16_000), (0.001, 32_000), (3.0, 48_000), (3.001, 200_000)])  # One pause.
@@ -105,6 +123,7 @@ def test_slow_uplink_alone_is_detected():
     link.record_upload(50_000, 0.09)
     assert not link.is_slow
     link.record_upload(200_000, 1.6)
+    link.record_upload(200_000, 2.0)
     assert link == Link(125_000, None) and link.is_slow
     link.record_upload(60_000, 0.001)
     assert not link.is_slow

@@ -6,13 +6,21 @@ import tarfile
 from pathlib import Path
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedkin.ledger import records
 from fedkin.ledger.database.damage import decode_row, encode_row
 from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.state import ClientRow, Model, Upload
 from fedkin.migrations.database import history_conversion as conversion
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.schema import TensorSpec, compute_digest
+from tests.ledger.records import LedgerDriver, create_blend
 from tests.ledger.stored_history import run_maintenance
 from tests.ledger.test_database_damage import flip_last_bit
 from tests.ledger.test_replica import list_retained_ids, open_replica
@@ -139,3 +147,36 @@ def test_invalid_digests_that_a_release_has_imported_become_zeros(tmp_path, dige
         ]
         run_maintenance(replica)
     assert not replica.database.history.store.view.earlier_history
+
+
+def test_model_with_too_many_neighbors_is_a_clear_error_and_changes_nothing(tmp_path):
+    path = extract_ledger("0.4.0", tmp_path)
+    client = next(each for each in read_rows(path, f"clients {CURRENT}", ClientRow) if each.model)
+    client.model = replace(client.model, blend=create_blend([1] * 257))
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        query = "UPDATE clients SET data = ? WHERE federation = ? AND client_index = ?"
+        connection.execute(query, (encode_row(client), client.model.federation, client.index))
+    with pytest.raises(ConfigurationError, match=f"client '{client.client_id}' .* has 257 neighbors"):
+        open_replica(path, 1)
+    assert client in read_rows(path, f"clients {CURRENT}", ClientRow)
+
+
+@pytest.mark.parametrize(("format_version", "verdict"), [(6, Verdict.APPLIED), (7, Verdict.INVALID)])
+def test_invalid_digest_in_a_released_log_entry_is_applied_as_by_its_release(format_version, verdict):
+    driver, attempt_id, tensors = LedgerDriver(1), create_attempt_id(0), [TensorSpec("w", "F32", (2,))]
+    driver.apply(records.InitialChunkRecord(attempt_id, 0, bytes(8)))
+    driver.apply(
+        records.FederationRecord(
+            attempt_id, "g", tensors, compute_digest(bytes(8)), FederationSettings(), 9, "source"
+        )
+    )
+    upload = replace(driver.create_upload("a", 1, federation="g"), digest="invalid", attempt_id=b"")
+    model = Model("g", "a", 1, 1, 1, replace(create_blend([]), digest="invalid"))
+    client = ClientRow("a", 0, "hash", 1, (1, 2), None, model, b"", 1)
+    for record in (
+        records.ImportUploadsRecord("g", 0, [records.ImportedUpload(1, 1, 1, upload)]),
+        records.ImportRowsRecord("g", [msgspec.msgpack.encode(model)], [msgspec.msgpack.encode(client)]),
+    ):
+        assert driver.machine.apply(driver.cluster.position + 1, record, format_version).verdict is verdict
+    digests = [each.model.blend.digest for each in driver.machine.state.federations["g"].clients_by_index]
+    assert digests == ["0" * 64] * (verdict is Verdict.APPLIED)

@@ -4,15 +4,19 @@ import msgspec
 import pytest
 
 from fedkin import ModelReplacedError
+from fedkin.ledger.digests import RecentDigests
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.packing import pack_upload
 from fedkin.ledger.records import (
+    FORMAT_VERSION,
     BlendBasis,
     CopiedModelsRecord,
     CredentialChange,
     CredentialRecord,
+    Entry,
     FenceRecord,
     PartitionRecord,
+    RenewalRecord,
 )
 from fedkin.ledger.replacement_types import CopiedModel, ModelOrigin, PartitionChange, RollbackPoint
 from fedkin.ledger.replica import open_replica
@@ -119,3 +123,20 @@ def test_another_node_finishes_a_rollback_after_a_resize():
         cluster.start_node(0)
         cluster.kill_node(1)
         assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+@pytest.mark.parametrize("kind", ["copy", "renewal"])
+def test_running_digest_covers_the_written_clients(kind):
+    def compute_running_digest(partition):
+        driver = LedgerDriver(1)
+        record, state = fence_first_client(driver), driver.machine.state
+        client = state.federations["f"].clients["a"]
+        if kind == "renewal":
+            record = RenewalRecord("f", "a", client.credential_generation, client.token_hash, "new", False)
+        outcome = driver.apply(record)
+        assert outcome.verdict is Verdict.APPLIED
+        client.partition, state.cluster.digest = partition, bytes(32)
+        RecentDigests().add_entry(state, Entry(FORMAT_VERSION, b"", [record]), [outcome])
+        return state.cluster.digest
+
+    assert compute_running_digest("") == compute_running_digest("") != compute_running_digest("diverged")

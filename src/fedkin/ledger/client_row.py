@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedkin.ledger.records import Blend
 from fedkin.ledger.replacement_types import FENCED_VERSION
-from fedkin.protocol.admin import CredentialState
+from fedkin.protocol.admin import CredentialFields
 from fedkin.protocol.messages import ClientStatus, Receipt, Replacement
 
 _TOKEN_PREFIX_LENGTH = 12
@@ -71,15 +71,13 @@ class RestoreMark(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether that backup or an earlier restored one lacked the client."""
 
 
-class ClientQueries:
+class ClientQueries(CredentialFields):
     """The methods that `ClientRow` and `Client` share."""
 
     __slots__ = ()
     if TYPE_CHECKING:
         client_id: str
         index: int
-        token_hash: str | None
-        credential_generation: int
         used_sequences: tuple[int, ...]
         upload: Upload | None
         model: Model | None
@@ -88,14 +86,10 @@ class ClientQueries:
         erased_sequence: int
         has_erased_input: bool
         restore_mark: RestoreMark | None
-        credential_time_ms: int
-        erased_time_ms: int
         retired_token_prefixes: tuple[str, ...]
         erasure_base_version: int
         min_base_version: int
         replacements: tuple[Replacement, ...]
-        partition: str
-        partition_time_ms: int
 
     @property
     def version(self) -> int:
@@ -139,16 +133,6 @@ class ClientQueries:
 
     def has_retired_token(self, token_hash: str) -> bool:
         return token_hash[:_TOKEN_PREFIX_LENGTH] in self.retired_token_prefixes
-
-    def get_credential(self) -> CredentialState:
-        return CredentialState(
-            self.credential_time_ms,
-            self.credential_generation,
-            self.token_hash,
-            self.erased_time_ms,
-            self.partition,
-            self.partition_time_ms,
-        )
 
     def get_status(self) -> ClientStatus:
         sequence, rollback_version = self.highest_sequence, 0 if self.is_fenced else self.min_base_version

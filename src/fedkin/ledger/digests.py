@@ -7,7 +7,7 @@ import blake3
 import msgspec
 
 from fedkin.ledger.outcomes import Outcome, Verdict
-from fedkin.ledger.records import Entry
+from fedkin.ledger.records import CopiedModelsRecord, Entry, ExtensionRecord, FenceRecord, RenewalRecord
 from fedkin.ledger.state import ClusterState, LedgerState
 
 _FIRST_FORMAT_VERSION = 4
@@ -20,6 +20,9 @@ _STATE_DIGEST_BYTES = 32
 _MAX_RECENT_COUNT = 16_384
 _HASH_STEP_BYTES = 1024
 """From 2,048 bytes on, `blake3` releases the GIL, for which the event loop would then wait."""
+
+_DescribedRecord = FenceRecord | CopiedModelsRecord | ExtensionRecord | RenewalRecord
+"""Their outcomes do not show what they write. No entry before version 7 has one."""
 
 
 class RecentDigests:
@@ -48,8 +51,13 @@ class RecentDigests:
                 )
                 for verdict, upload, model, applied, *_ in outcomes
             ]
+            written = [
+                _describe_written_state(state, record)
+                for record, outcome in zip(entry.records, outcomes, strict=True)
+                if isinstance(record, _DescribedRecord) and outcome.verdict is Verdict.APPLIED
+            ]
             counters = (cluster.position, cluster.last_upload_id, cluster.attempt_horizon)
-            data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results))
+            data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results, *written))
             hasher = blake3.blake3()
             for start in range(0, len(data), _HASH_STEP_BYTES):
                 hasher.update(data[start : start + _HASH_STEP_BYTES])
@@ -64,6 +72,24 @@ class RecentDigests:
 
 def has_state_digest(cluster: ClusterState) -> bool:
     return len(cluster.digest) >= _STATE_DIGEST_BYTES
+
+
+def _describe_written_state(state: LedgerState, record: _DescribedRecord) -> object:
+    """A later record of the entry may have deleted or replaced the federation."""
+    if not (federation := state.federations.get(record.federation)):
+        return None
+    clients, job = [], federation.lifecycle.rollback
+    if isinstance(record, CopiedModelsRecord):
+        indexes = (copy.client_index for copy in record.models)
+        clients = [federation.clients_by_index[each] for each in indexes if each < len(federation.clients)]
+    elif isinstance(record, RenewalRecord) and (client := federation.clients.get(record.client_id)):
+        clients = [client]
+    return (
+        federation.settings_generation,
+        [shape.client_count for shape in federation.definition.earlier_shapes],
+        job and (job.generation, job.pending_count),
+        [(each.token_hash, each.version, each.min_base_version, each.partition) for each in clients],
+    )
 
 
 def _compute_state_digest(state: LedgerState) -> bytes:

@@ -76,6 +76,7 @@ from fedkin.ledger.rules import (
 from fedkin.ledger.rules.access import can_end_access
 from fedkin.ledger.rules.validation import VALIDATION_ERRORS, check_record
 from fedkin.ledger.state import LedgerState
+from fedkin.migrations.database.digests import normalize_record_digests
 from fedkin.migrations.ledger import legacy_change_logs
 
 _logger = structlog.get_logger()
@@ -98,6 +99,7 @@ class StateMachine:
             state.cluster.position = position
             earlier_names, changes.federation_names = changes.federation_names, set()
             try:
+                record = normalize_record_digests(record, format_version)
                 return self._apply_checked(position, record, format_version)
             finally:
                 for name in changes.federation_names:

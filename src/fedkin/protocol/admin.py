@@ -1,6 +1,6 @@
 """JSON messages of the admin routes."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -58,7 +58,30 @@ class LoggedChanges(Struct, frozen=True, forbid_unknown_fields=True):
     """By client_id."""
 
 
-class ClientSummary(Struct, frozen=True):
+class CredentialFields:
+    """The part that the ledger's clients and `ClientSummary` share."""
+
+    __slots__ = ()
+    if TYPE_CHECKING:
+        credential_time_ms: int
+        credential_generation: int
+        token_hash: str | None
+        erased_time_ms: int
+        partition: str
+        partition_time_ms: int
+
+    def get_credential(self) -> CredentialState:
+        return CredentialState(
+            self.credential_time_ms,
+            self.credential_generation,
+            self.token_hash,
+            self.erased_time_ms,
+            self.partition,
+            self.partition_time_ms,
+        )
+
+
+class ClientSummary(Struct, CredentialFields, frozen=True):
     client_id: str
     token_hash: str | None
     """None if the client is revoked."""
@@ -79,16 +102,6 @@ class ClientSummary(Struct, frozen=True):
     """Whether it was rotated, revoked or erased during the present suspension."""
     partition: str = ""
     partition_time_ms: int = 0
-
-    def get_credential(self) -> CredentialState:
-        return CredentialState(
-            self.credential_time_ms,
-            self.credential_generation,
-            self.token_hash,
-            self.erased_time_ms,
-            self.partition,
-            self.partition_time_ms,
-        )
 
 
 class RestoreGap(Struct, frozen=True):

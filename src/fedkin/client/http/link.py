@@ -21,6 +21,8 @@ class Link(msgspec.Struct):
 
     upload_bytes_per_s: _Rate | None = None
     download_bytes_per_s: _Rate | None = None
+    unconfirmed_bytes_per_s: _Rate | None = None
+    """Of the last upload, if that is the only evidence of a slow link."""
 
     @property
     def is_slow(self) -> bool:
@@ -30,7 +32,17 @@ class Link(msgspec.Struct):
         return self.upload_bytes_per_s or self.download_bytes_per_s
 
     def record_upload(self, size_bytes: int, duration_s: float) -> None:
-        self.upload_bytes_per_s = _update_rate(self.upload_bytes_per_s, size_bytes, duration_s)
+        """A pause of either process also lengthens an upload, so another transfer must confirm it."""
+        if size_bytes < MIN_SAMPLE_BYTES:
+            return
+        bytes_per_s = _update_rate(self.upload_bytes_per_s, size_bytes, duration_s)
+        previous_bytes_per_s, self.unconfirmed_bytes_per_s = self.unconfirmed_bytes_per_s, None
+        if self.is_slow or not bytes_per_s:
+            self.upload_bytes_per_s = bytes_per_s
+        elif previous_bytes_per_s:
+            self.upload_bytes_per_s = max(bytes_per_s, previous_bytes_per_s)
+        else:
+            self.unconfirmed_bytes_per_s = bytes_per_s
 
     def record_download(self, arrivals: Sequence[tuple[float, int]]) -> None:
         """Each arrival is a time and the size so far. The longest gap may be a pause, and is left out."""
@@ -44,8 +56,6 @@ class Link(msgspec.Struct):
 
 
 def _update_rate(bytes_per_s: int | None, size_bytes: int, duration_s: float) -> int | None:
-    if size_bytes < MIN_SAMPLE_BYTES:
-        return bytes_per_s
     if duration_s * SLOW_BYTES_PER_S <= size_bytes or (not bytes_per_s and duration_s < MIN_SLOW_DURATION_S):
         return None
     return max(MIN_BYTES_PER_S, int(size_bytes / duration_s))

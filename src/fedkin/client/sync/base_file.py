@@ -19,7 +19,7 @@ class BaseFile:
         self.link = Link()
         with suppress(OSError, msgspec.DecodeError):
             self.link = msgspec.json.decode(self._link_path.read_bytes(), type=Link)
-        self._has_files = self.link.is_slow
+        self._has_files = self.link != Link()
 
     def load_base(self) -> Base | None:
         """Return the last model, if the link is slow and the model is in the federation's encoding."""
@@ -37,11 +37,12 @@ class BaseFile:
 
     def save_model(self, body: bytearray) -> None:
         with suppress(OSError):
-            if self.link.is_slow:
+            if self.link != Link():
                 self._has_files = True
                 self._link_path.write_bytes(msgspec.json.encode(self.link))
-                self._payload_path.touch(0o600)
-                self._payload_path.write_bytes(memoryview(body)[get_payload_start(body) :])
+                if self.link.is_slow:
+                    self._payload_path.touch(0o600)
+                    self._payload_path.write_bytes(memoryview(body)[get_payload_start(body) :])
             elif self._has_files:
                 self._has_files = False
                 self._link_path.unlink()

@@ -5,8 +5,7 @@ import time
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.api import add_query
 from fedkin.client.transfer.page_streams import ProgressCallback
-from fedkin.protocol.errors import ConflictError, UnavailableError
-from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER
+from fedkin.protocol.errors import UnavailableError
 
 _POLL_INTERVAL_S = 0.5
 _ERROR_TIMEOUT_S = 60.0
@@ -26,21 +25,14 @@ def restore_from_archive(
     `replaces` deletes a federation of that name. `origin_id` chooses among unrelated ones in the archive.
     `previous_count` skips that many of the latest backups.
     """
-    status = admin.find_phase(name)
-    is_started = status and ARCHIVE_SOURCE_MARKER in (status.source_id or "") and status.generation <= 1
-    if replaces or not is_started:
-        replaced_id = status.history_id if status else ""
-        if replaced_id and not replaces:
-            raise ConflictError(
-                f"federation {name!r} already exists in this cluster: pass --replace to delete it"
-            )
-        route = add_query(
-            "archive-restore",
-            replaces=replaced_id or None,
-            origin_id=origin_id,
-            previous=previous_count or None,
-        )
-        admin.send_transfer_message("PUT", name, route, None, type(None))
+    status = admin.find_phase(name) if replaces else None
+    route = add_query(
+        "archive-restore",
+        replaces=(status.history_id or None) if status else None,
+        origin_id=origin_id,
+        previous=previous_count or None,
+    )
+    admin.send_transfer_message("PUT", name, route, None, type(None))
     on_progress("The nodes are reading the clients and the inputs of their models")
     deadline, reported_errors = time.monotonic() + _ERROR_TIMEOUT_S, set[str]()
     while admin.get_phase(name).phase == "importing":

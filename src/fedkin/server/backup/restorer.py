@@ -76,6 +76,8 @@ async def start_restore(
             source_id = (
                 definition.source_id + ARCHIVE_SOURCE_MARKER + backup_id.format_name().removeprefix(name)
             )
+            if await _is_restored(node, name, source_id, replaced_history_id):
+                return
             definition = replace(definition, name=name, source_id=source_id, base=None)
             await Importer(node).start_import(definition, replaced_history_id, _create_precondition())
             return
@@ -85,6 +87,19 @@ async def start_restore(
             f"expected at least {skipped_count}"
         )
     raise NotFoundError(f"the archive {store.url} has no backup of federation {name!r}")
+
+
+async def _is_restored(node: Node, name: str, source_id: str, replaced_history_id: str) -> bool:
+    """Return whether the import has ended. Raises `ConflictError` if another federation has the name."""
+    await node.admin.wait_until_current()
+    state = node.context.state
+    federation = state.federations.get(name)
+    if not federation or get_history_id(node.config.cluster_id, state, federation) == replaced_history_id:
+        return False
+    lifecycle = federation.lifecycle
+    if lifecycle.imported and lifecycle.imported.source_id == source_id and lifecycle.generation <= 1:
+        return lifecycle.phase != "importing"
+    raise ConflictError(f"federation {name!r} already exists in this cluster: pass --replace to delete it")
 
 
 def find_restored_backup(federation: Federation) -> BackupId | None:

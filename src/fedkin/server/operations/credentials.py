@@ -16,7 +16,7 @@ from fedkin.ledger.records import (
 from fedkin.ledger.rules.erasure import find_current_inputs
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import CredentialState, CredentialsUpdate
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError
+from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from fedkin.protocol.names import validate_name
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.partitions import plan_enrollment, plan_repetition
@@ -94,15 +94,38 @@ class CredentialService:
         # An earlier attempt of the same request may have committed the revocation, or both steps.
         if change_count > 1 and is_erased and not client.token_hash:
             return self.list_dependent_ids(name)
-        if change_count != 1 or client.token_hash:
-            await self._commit_revocation(federation, client, precondition)
-            generation += 1
-        with report_partial_change():
-            upload_ids = await self._list_input_ids(federation, client)
-            await self._admin.commit_record(
-                ErasureRecord(name, client_id, generation, upload_ids, get_time_ms(), False, history)
+        erased_time_ms, sequence = client.erased_time_ms, client.highest_sequence
+
+        def is_revoked_concurrently() -> bool:
+            """Whether another revocation or erasure has come first, and the client has no new data."""
+            return (
+                self._context.state.federations.get(name) is federation
+                and federation.lifecycle.history_key == history
+                and client.credential_generation > generation
+                and (client.token_hash, client.highest_sequence) == (None, sequence)
             )
-        return self.list_dependent_ids(name)
+
+        if change_count != 1 or client.token_hash:
+            try:
+                await self._commit_revocation(federation, client, precondition)
+            except UnavailableError:
+                if not is_revoked_concurrently():
+                    raise
+            generation, sequence = generation + 1, client.highest_sequence
+        with report_partial_change():
+            while True:
+                upload_ids = await self._list_input_ids(federation, client)
+                try:
+                    await self._admin.commit_record(
+                        ErasureRecord(name, client_id, generation, upload_ids, get_time_ms(), False, history)
+                    )
+                except UnavailableError:
+                    if not is_revoked_concurrently():
+                        raise
+                    if client.erased_time_ms == erased_time_ms:
+                        generation = client.credential_generation
+                        continue
+                return self.list_dependent_ids(name)
 
     async def repeat_changes(
         self,
