@@ -50,7 +50,7 @@ async def send_requests(config, uploads, federation_id):
     async with asyncio.timeout(120):
         while not peers.is_alive(0):
             await asyncio.sleep(0.01)
-    requests = [(BlendParts([blend]), [bytes(part.size)]), (DecodeParts([(each, part) for each in ids]), [])]
+    requests = [(BlendParts([blend]), [bytes(part.size)]), (DecodeParts([(part, each) for each in ids]), [])]
     await asyncio.gather(*(send_request(*each) for each in requests * REQUEST_COUNT))
     await peers.close()
     return answered_counts

@@ -103,14 +103,14 @@ def add_samples(detector, delay_s, count, *, others=(0.002,) * 11, lagging_count
 
 
 def test_node_lags_only_if_it_is_much_later_than_the_others_for_several_samples():
-    assert add_samples(LagDetector(), 0.1, 10)
-    assert not add_samples(LagDetector(), 30.0, 2)
+    assert add_samples(LagDetector(), 0.1, 20)
+    assert not add_samples(LagDetector(), 30.0, 10)
     assert not add_samples(LagDetector(), 0.1, 100, others=[0.05] * 11)
-    assert not add_samples(LagDetector(), 0.1, 100, lagging_count=3)
+    assert not add_samples(LagDetector(), 0.1, 100, lagging_count=2)
 
 
 def test_node_without_work_lags_until_the_recovery_delay():
-    assert add_samples(detector := LagDetector(), 0.1, 10)
-    assert add_samples(detector, 0.0, 100, lagging_count=3)
+    assert add_samples(detector := LagDetector(), 0.1, 20)
+    assert add_samples(detector, 0.0, 100, lagging_count=2)
     assert add_samples(detector, 0.0, 100, now=RECOVERY_DELAY_S - 1)
     assert not add_samples(detector, 0.0, 1, now=RECOVERY_DELAY_S + 1)

@@ -140,8 +140,20 @@ def test_healthy_holders_that_decline_are_asked_again_before_the_stand_ins():
         assert read_metrics(cluster)["fedkin_stand_in_blends_total"] == 0
 
 
-def test_all_latest_uploads_are_decoded_once_a_slice_without_holders_is_requested():
+def test_uploads_without_a_blend_reach_the_stand_ins_and_are_not_decoded():
     with create_uncached_cluster(7) as cluster:
+        client = enroll_client(cluster)
+        kill_nodes(cluster, [1, 3, 5])
+        save_upload(client)
+        wait_for_model(client)
+        assert read_metrics(cluster)["fedkin_stand_in_blends_total"] > 0
+        assert read_metrics(cluster, 2)["fedkin_decoded_uploads_total"] == 0
+        assert audit_model(cluster.admin, "f", client.client_id).problems == []
+
+
+def test_all_latest_uploads_are_decoded_once_a_slice_without_holders_is_requested():
+    command = create_patched_command(f"{NODE_PATCH}\nstand_ins.StandIns.send_uploads = lambda *_: None")
+    with LocalCluster(7, node_command=command, node_settings={"cache_bytes": 1}) as cluster:
         cluster.create_federation("f", create_parameters(size=10), neighbor_count=1)
         clients = [RawClient.enroll(cluster, "f") for _ in range(8)]
         for client in clients[:6]:

@@ -25,8 +25,12 @@ from fedkin.server.holder.symbols import (
 )
 from fedkin.server.state.context import NodeContext
 from fedkin.server.timeouts import TRANSFER_TIMEOUT_S, extend_timeout_s
+from fedkin.storage.fragments import READER_THREAD_COUNT
 from fedkin.storage.key_table import KEY_DTYPE, Keys
 from fedkin.storage.records import Fragments
+
+_MIN_THREAD_READ_COUNT = 16
+"""A further thread costs three handovers of the GIL."""
 
 FragmentReply: TypeAlias = tuple[list[int], list[Bytes]]
 """The size of each fragment, or 0, and all fragments as one attachment."""
@@ -167,7 +171,8 @@ class UploadReader:
     async def _serve_fragments(self, request: ReadFragments, buffers: list[Bytes]) -> FragmentReply:
         def read_fragments() -> FragmentReply:
             store, keys = self._context.fragments, np.frombuffer(request.keys, KEY_DTYPE)
-            fragments = store.read_fragments(keys)
+            thread_count = min(READER_THREAD_COUNT, -(-len(keys) // _MIN_THREAD_READ_COUNT))
+            fragments = store.read_fragments(keys, thread_count)
             # An answer without a fragment would count toward the verdict that its upload is lost.
             if len(missing := keys[fragments.sizes == 0]):
                 if store.unreadable.may_become_readable(missing):

@@ -48,7 +48,7 @@ class PartBlend(msgspec.Struct, frozen=True, array_like=True):
     def __post_init__(self) -> None:
         count = sum(self.input_counts)
         sizes = len(self.attempt_ids), len(self.weights), len(self.own_attempt_ids) % KEY_BYTES
-        if min(self.input_counts, default=0) < 1 or sizes != (count * KEY_BYTES, count * 8, 0):
+        if min(self.input_counts, default=1) < 1 or sizes != (count * KEY_BYTES, count * 8, 0):
             raise ValueError("expected an attempt id and a weight for each of the input_counts")
 
 
@@ -140,7 +140,8 @@ class PartBlender:
 
     def _request_inputs(self, blend: PartBlend, own_data: Bytes) -> list[Entry]:
         part = blend.part
-        self.prefetcher.record_use(blend.federation_id, blend.shape_index, part)
+        if blend.input_counts:
+            self.prefetcher.record_use(blend.federation_id, blend.shape_index, part)
         if blend.own_attempt_ids:
             self.cache.add_items(part, np.frombuffer(blend.own_attempt_ids, KEY_DTYPE).tolist(), own_data)
         return self._request_entries(part, np.frombuffer(blend.attempt_ids, KEY_DTYPE).tolist())
@@ -162,7 +163,9 @@ class PartBlender:
         if status and status.is_lagging and node not in list_stand_ins(self._context, self._context.grid):
             raise PeerError(f"node {node} has started to lag")
         size_bytes = self._context.grid.slice_count * sum(part.slice_size for _, part in items)
-        return await self._reader.request_fragments(node, DecodeParts(items), size_bytes, BLEND_TIMEOUT_S)
+        groups = itertools.groupby(items, operator.itemgetter(1))
+        request = DecodeParts([(part, b"".join([each for each, _ in group])) for part, group in groups])
+        return await self._reader.request_fragments(node, request, size_bytes, BLEND_TIMEOUT_S)
 
 
 def _blend_parts(

@@ -1,9 +1,7 @@
 """Decodes the lost slice of this node's share of the uploads, once for all nodes that blend a part of it."""
 
 import asyncio
-import itertools
 from collections.abc import Callable, Collection
-from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -18,7 +16,7 @@ from fedkin.ledger.placement.keys import KEY_BYTES, create_keys
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.reader import FragmentReply, UploadReader, create_fragment_reply
 from fedkin.server.stand_ins.part_cache import Entry, Item, PartCache, wait_for_addresses
-from fedkin.server.stand_ins.parts import create_whole_slice
+from fedkin.server.stand_ins.parts import Part, create_whole_slice
 from fedkin.server.state.context import NodeContext
 from fedkin.storage.key_table import KEY_DTYPE
 from fedkin.storage.records import Fragments
@@ -29,7 +27,8 @@ _DECODES = Counter("fedkin_decoded_uploads", "Uploads of which this node has dec
 class DecodeParts(msgspec.Struct, frozen=True, array_like=True):
     """The reply is a `FragmentReply`."""
 
-    items: list[Item]
+    groups: list[tuple[Part, bytes]]
+    """Each part with the attempt ids of its uploads."""
 
 
 class SliceDecoder:
@@ -42,16 +41,16 @@ class SliceDecoder:
         context.peers.register_on_data_loop(DecodeParts, self._serve_parts)
 
     async def _serve_parts(self, request: DecodeParts, buffers: list[Bytes]) -> FragmentReply:
-        items, entries, ranges = request.items, [], []
+        groups, entries, ranges = request.groups, [], []
         if (
-            any(len(each) != KEY_BYTES for each, _ in items)
-            or sum(part.slice_size for _, part in items) > MAX_FRAME_BYTES
+            any(len(ids) % KEY_BYTES for _, ids in groups)
+            or sum(len(ids) // KEY_BYTES * part.slice_size for part, ids in groups) > MAX_FRAME_BYTES
         ):
             raise PeerError(
                 f"expected ids of {KEY_BYTES} bytes, and slices of at most {MAX_FRAME_BYTES} bytes"
             )
-        for part, group in itertools.groupby(items, itemgetter(1)):
-            source, attempt_ids = (part.layout_tag, part.slice_index), [each for each, _ in group]
+        for part, ids in groups:
+            source, attempt_ids = (part.layout_tag, part.slice_index), np.frombuffer(ids, KEY_DTYPE).tolist()
             whole = create_whole_slice(*source, part.symbol_size)
             entries += self.cache.request_entries(whole, attempt_ids, lambda _, source=source: source)  # type: ignore[misc]
             ranges += [(part.start, part.size)] * len(attempt_ids)

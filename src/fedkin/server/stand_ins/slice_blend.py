@@ -7,16 +7,19 @@ import numpy as np
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.holder.frames import BlendReply, BlendRows, InputState
+from fedkin.server.holder.frames import UPLOAD_DTYPE, BlendReply, BlendRows, InputState
 from fedkin.server.stand_ins.blender import PartBlend
 from fedkin.server.stand_ins.parts import Part, create_whole_slice, split_slice
 from fedkin.server.state.federations import FederationRuntime
+
+NO_ROWS = BlendRows(np.empty(0, np.int64), np.empty(0, UPLOAD_DTYPE), np.empty(0))
 
 
 class SliceBlend:
     """One slice of several models, whose parts different nodes blend.
 
-    `own_payloads` has the round's uploads by attempt id. `on_reply` runs on the data loop.
+    `own_payloads` has the round's uploads by attempt id. The stand-ins keep them, also without `rows`.
+    `on_reply` runs on the data loop.
     """
 
     def __init__(
@@ -29,7 +32,9 @@ class SliceBlend:
         on_reply: Callable[[BlendReply | None], None],
     ) -> None:
         self.grid, self.federation_id = configuration.grid, runtime.federation_id
-        self._shape_index = runtime.shapes.get_upload_index(rows.inputs["key"][0].tobytes())
+        own_ids = list(own_payloads)
+        first_id = own_ids[0] if own_ids else rows.inputs["key"][0].tobytes()
+        self._shape_index = runtime.shapes.get_upload_index(first_id)
         codec = FragmentCodec(self.grid, runtime.shapes.get_schema(self._shape_index).size_bytes)
         self.parts = split_slice(
             self.grid, create_whole_slice(configuration.layout_tag, slice_index, codec.symbol_size)
@@ -39,10 +44,11 @@ class SliceBlend:
             np.frombuffer(bytearray(len(rows.inputs)), np.uint8),
             np.empty((len(rows.input_counts), codec.slice_size), np.uint8),
         )
-        own_ids = list(own_payloads.keys() & rows.inputs["key"].tolist())
         start = slice_index * codec.slice_size
         self._own_slices = [own_payloads[each].data[start : start + codec.slice_size] for each in own_ids]
         """The last slices of a payload can be short, or empty."""
+        self.size_bytes = max(len(own_ids), len(rows.input_counts)) * codec.slice_size
+        """The greater of the requests' attachments and the replies."""
         self._fields = (
             rows.input_counts.tolist(),
             rows.inputs["key"].tobytes(),

@@ -1,8 +1,10 @@
 """To a coordinator, the stand-ins of a slice are one more holder."""
 
 import asyncio
+import itertools
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -22,8 +24,9 @@ from fedkin.server.stand_ins.parts import (
     get_part_bucket,
 )
 from fedkin.server.stand_ins.prefetch import IDLE_TIMEOUT_S
-from fedkin.server.stand_ins.slice_blend import SliceBlend
+from fedkin.server.stand_ins.slice_blend import NO_ROWS, SliceBlend
 from fedkin.server.state.context import NodeContext
+from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.timeouts import BLEND_TIMEOUT_S, FAILURE_TIMEOUT_S, extend_timeout_s
 
 _MIN_CACHE_BYTES = 32 * 2**20
@@ -85,6 +88,20 @@ class StandIns:
         _BLENDS.inc(len(blend.reply.slices))
         call_on_loop(self._context.peers.data_thread.loop, self._blends.put_nowait, blend)
 
+    def send_uploads(self, uploads: Iterable[tuple[FederationRuntime, bytes, Bytes]]) -> None:
+        """Give the stand-ins the lost slices of uploads without a blend, which they would otherwise decode.
+
+        Each has its attempt id and its payload. Any thread may call this.
+        """
+        configuration, is_alive = self._context.state.cluster.configuration, self._context.peers.is_alive
+        live_indexes = {index for node, index in enumerate(configuration.slice_by_node) if is_alive(node)}
+        groups = defaultdict[tuple[int, FederationRuntime, int], dict[bytes, Bytes]](dict)
+        lost_indexes = set(configuration.slice_by_node) - live_indexes
+        for index, (runtime, attempt_id, payload) in itertools.product(lost_indexes, uploads):
+            groups[index, runtime, runtime.shapes.get_upload_index(attempt_id)][attempt_id] = payload
+        for (index, runtime, _), payloads in groups.items():
+            self.start_blend(SliceBlend(configuration, index, runtime, NO_ROWS, payloads, lambda _: None))
+
     async def run(self) -> None:
         await self._context.peers.data_thread.run_coroutine(self._request_blends())
 
@@ -97,7 +114,7 @@ class StandIns:
                 tasks, size_bytes = list[_Task](), 0
                 while not tasks or (not self._blends.empty() and size_bytes < MAX_PAYLOAD_BYTES // 8):
                     blend = await self._blends.get()
-                    size_bytes += blend.reply.slices.nbytes
+                    size_bytes += blend.size_bytes
                     for index, part in enumerate(blend.parts):
                         tasks.append(_Task(blend, part, get_part_bucket(blend.federation_id, index)))
                 group.create_task(self._complete_tasks(tasks))
@@ -173,5 +190,5 @@ class StandIns:
         for task, missing, output in zip(tasks, states, outputs, strict=True):
             if not task.is_finished and not ((is_incomplete := 1 in missing) and task.pending_count):
                 task.finish(np.frombuffer(missing, np.uint8), output)
-                if not is_incomplete:
+                if missing and not is_incomplete:
                     self._previous_nodes[task.key] = node

@@ -78,6 +78,10 @@ def run_round(
             is_shared = not links.has_free_blend_keys(targets)
             assembly = Assembly(context, links, rows, targets, is_shared=is_shared)
             assembly.send_requests()
+        if stored_uploads := [each for each in features if not each.draft]:
+            links.stand_ins.send_uploads(
+                (each.runtime, each.own_input[0], each.payload) for each in stored_uploads
+            )
         gate.record_preparation(time.monotonic() - started_at - (time.thread_time() - start_cpu_s))
         started_at = record_phase("prepare", started_at)
         placements = distribution.wait_until_durable() if distribution else None
