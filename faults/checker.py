@@ -26,7 +26,10 @@ from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 from fedkin.protocol.completeness import has_all_neighbors
 from fedkin.protocol.messages import ModelInfo
 
-REFUSAL_ERRORS = frozenset({NOT_SENT, "upload_refused", "overloaded", "rate_limited", "unavailable"})
+DECLINED_DIFFERENCE = "difference_declined"
+REFUSAL_ERRORS = frozenset(
+    {NOT_SENT, DECLINED_DIFFERENCE, "upload_refused", "overloaded", "rate_limited", "unavailable"}
+)
 RETRYABLE_ERRORS = REFUSAL_ERRORS | {NO_RESPONSE, "outcome_unknown", "model_pending"}
 SYNC_TARGET_S = 3.0
 """The report counts the library's syncs that take longer while a quorum exists."""
@@ -288,6 +291,10 @@ def _check_availability(index: HistoryIndex) -> Iterator[str]:
     for operation in index.operations:
         if operation.error not in expected_errors and not operation.has_old_token:
             yield f"{operation} failed with {operation.error}: {operation.message}"
+        if operation.error == DECLINED_DIFFERENCE and not (
+            operation.has_difference_request and "without Content-Encoding" in operation.message
+        ):
+            yield f"{operation} has a valid body, but was declined: {operation.message}"
     for incident in index.history.select_events(Incident):
         yield f"{incident.message} (at {incident.time_s:.3f})"
 

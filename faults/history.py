@@ -96,6 +96,8 @@ class Operation(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True, gc=F
     """Whether the request was sent after a `CredentialChange` had ended its token."""
     is_proxied: bool = False
     """Whether the request came from the client library, which may not have received the response."""
+    has_difference_request: bool = False
+    has_difference_response: bool = False
 
     def __str__(self) -> str:
         return (

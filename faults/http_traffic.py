@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from faults.checker import RETRYABLE_ERRORS, STALL_TIMEOUT_S
+from faults.checker import DECLINED_DIFFERENCE, RETRYABLE_ERRORS, STALL_TIMEOUT_S
 from faults.history import Completion, Operation, OperationKind
 from faults.recorder import REQUEST_TIMEOUT_S, Recorder, Request
 from faults.workload import get_payload
@@ -117,11 +117,23 @@ class HttpClient:
     ) -> Operation:
         if node_index is None:
             node_index = self._random.randrange(self._node_count)
-        operation = (await self._recorder.send_request(node_index, request, timeout_s)).operation
+        coded_request = self._choose_coding(request)
+        operation = (await self._recorder.send_request(node_index, coded_request, timeout_s)).operation
+        if operation.error == DECLINED_DIFFERENCE:
+            operation = (await self._recorder.send_request(node_index, request, timeout_s)).operation
         if operation.model and operation.model.version > self._versions[-1]:
             self._versions.append(operation.model.version)
             self._etags.append(format_etag(operation.model.version, operation.model.digest))
         return operation
+
+    def _choose_coding(self, request: Request) -> Request:
+        """Most attempts use the newest base. Others use any earlier one, which may have expired, or none."""
+        bases = list(self._recorder.bases[self.client_id].values())
+        if not bases or request.kind not in ("upload", "sync", "get_model"):
+            return request
+        choices = [bases[-1], self._variation_random.choice(bases), None]
+        base = self._variation_random.choices(choices, [8, 1, 1])[0]
+        return self._recorder.add_base(request, base) if base else request
 
     async def _upload_then_read(self) -> None:
         await self.send_with_retries(self.create_upload("upload"))

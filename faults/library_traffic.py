@@ -10,11 +10,14 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+import msgspec
+
 from faults.client_process import create_call, run_sync, should_repeat
 from faults.history import Completion, HistoryWriter, Incident, LibraryCall
 from faults.recorder import Recorder
 from fedkin import AsyncClient, FedkinError
 from fedkin.client.credentials import Credentials
+from fedkin.client.http.link import SLOW_BYTES_PER_S, Link
 from fedkin.client.model import Model
 from fedkin.protocol.schema import Parameters
 
@@ -67,6 +70,12 @@ class LibraryClient:
             return create_call(self._client_id, start_s, await call)
         except FedkinError as error:
             return create_call(self._client_id, start_s, error)
+
+
+def write_slow_link(state_directory: Path) -> None:
+    """The library then sends differences, until it measures a body of `MIN_SAMPLE_BYTES` or more."""
+    state_directory.mkdir()
+    (state_directory / "link.json").write_bytes(msgspec.json.encode(Link(SLOW_BYTES_PER_S)))
 
 
 def write_sync(writer: HistoryWriter, calls: list[LibraryCall]) -> None:

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from faults.history import OperationKind
 from faults.recorder import Recorder, Request
+from fedkin.protocol.differences import BASE_HEADER, decode_difference, parse_base_header
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 
 LOST_RESPONSE_FRACTION = 0.02
@@ -23,7 +24,7 @@ _FORWARDED_HEADERS = ("fedkin-digest", "fedkin-min-version", "if-none-match")
 _NECESSARY_FIELDS = frozenset(
     {"authorization", "content-length", "content-type", "expect", "host", "return", "min_version"}
     | {"accept", "fedkin-digest", "fedkin-min-version", "if-none-match", "prefer"}
-    | {"fedkin-base", "range", "shape"}
+    | {"content-encoding", "fedkin-base", "range", "shape"}
 )
 
 
@@ -36,7 +37,7 @@ async def run_proxy(recorder: Recorder, seed: int) -> AsyncIterator[list[str]]:
     proxy_endpoints = dict(zip(recorder.endpoints, endpoints, strict=True))
 
     async def forward_request(node_index: int, http_request: web.Request) -> web.Response:
-        if "Content-Encoding" in http_request.headers:  # The recorder needs the plain body.
+        if "Content-Encoding" in http_request.headers and not recorder.uses_differences:
             return web.Response(status=415)
         try:
             request = await _parse_request(http_request, recorder)
@@ -50,7 +51,8 @@ async def run_proxy(recorder: Recorder, seed: int) -> AsyncIterator[list[str]]:
         headers = {
             name: re.sub(r"https?://[^,\s]+", lambda match: proxy_endpoints[match[0]], value)
             for name, value in response.headers.items()
-            if name.startswith("fedkin-") or name in ("content-type", "etag", "retry-after")
+            if name.startswith("fedkin-")
+            or name in ("content-encoding", "content-type", "etag", "retry-after")
         }
         return web.Response(status=response.http_status, headers=headers, body=response.body)
 
@@ -74,6 +76,11 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
     if match is None:
         raise web.HTTPNotFound(text=f"path {http_request.path} is not a resource of a client")
     body = await http_request.read() or None
+    base = difference = None
+    if recorder.uses_differences and BASE_HEADER in http_request.headers:
+        base = recorder.bases[match["client_id"]][parse_base_header(http_request.headers[BASE_HEADER])[0]]
+        if body and "Content-Encoding" in http_request.headers:
+            body, difference = bytes(decode_difference(base, body)), body
     kind: OperationKind
     if body:
         kind = "sync" if http_request.query.get("return") == "model" else "upload"
@@ -102,4 +109,6 @@ async def _parse_request(http_request: web.Request, recorder: Recorder) -> Reque
         extra_fields=tuple(sorted(fields - _NECESSARY_FIELDS)),
         is_proxied=True,
         shape=http_request.query.get("shape"),
+        base=base,
+        difference=difference,
     )

@@ -9,9 +9,18 @@ from typing import Self
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from faults.history import NO_RESPONSE, NOT_SENT, Fingerprint, HistoryWriter, Operation, OperationKind
 from faults.workload import Workload, get_payload
+from fedkin.protocol.differences import (
+    BASE_HEADER,
+    CONTENT_CODING,
+    Base,
+    DifferenceDeclinedError,
+    decode_difference,
+    encode_difference,
+)
 from fedkin.protocol.messages import ClientStatus, ErrorBody, ModelEnvelope, ModelInfo, Receipt, format_etag
 from fedkin.protocol.schema import METADATA_KEY, Bytes, compute_digest
 
@@ -34,6 +43,10 @@ class Request(msgspec.Struct, frozen=True):
     has_old_token: bool = False
     is_proxied: bool = False
     shape: str | None = None
+    base: Base | None = None
+    """Both bodies may be differences from it. `body` is always the plain one."""
+    difference: bytes | None = None
+    """It is sent instead of `body`."""
 
     @property
     def path(self) -> str:
@@ -63,11 +76,19 @@ class Recorder:
     """An asynchronous context manager that owns the connections to the nodes."""
 
     def __init__(
-        self, endpoints: list[str], ca_certificate: str | None, workload: Workload, writer: HistoryWriter
+        self,
+        endpoints: list[str],
+        ca_certificate: str | None,
+        workload: Workload,
+        writer: HistoryWriter,
+        uses_differences: bool = False,
     ) -> None:
         self.endpoints = endpoints
         self.workload = workload
         self.writer = writer
+        self.uses_differences = uses_differences
+        self.bases: dict[str, dict[int, Base]] = defaultdict(dict)
+        """With `uses_differences`, each received model by client_id and version."""
         self.is_final = False
         self.synced_uploads: set[tuple[str, int]] = set()
         self._sent_payloads: OrderedDict[str, tuple[int, Bytes]] = OrderedDict()
@@ -104,18 +125,24 @@ class Recorder:
             is_final=self.is_final,
             has_old_token=request.has_old_token,
             is_proxied=request.is_proxied,
+            has_difference_request=bool(request.difference),
         )
         if request.body and operation.sent:
             self._keep_payload(operation.sent, get_payload(request.body))
         response = Response(operation)
         federation = self.writer.header.federation
+        headers = {"Authorization": f"Bearer {request.token}", **request.headers}
+        if request.base:
+            headers[BASE_HEADER] = request.base.format_header()
+        if request.difference:
+            headers["Content-Encoding"] = CONTENT_CODING
         try:
             async with self._session.request(
                 "PUT" if request.body else "GET",
                 f"{self.endpoints[node_index]}/v1/federations/{federation}"
                 f"/clients/{request.client_id}{request.path}",
-                data=request.body,
-                headers={"Authorization": f"Bearer {request.token}", **request.headers},
+                data=request.difference or request.body,
+                headers=headers,
                 expect100="fedkin-digest" in request.headers,
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
             ) as http_response:
@@ -131,13 +158,22 @@ class Recorder:
         except asyncio.CancelledError:
             operation.is_abandoned = True
             raise
-        except (msgspec.DecodeError, ValueError, KeyError) as error:
+        except (msgspec.DecodeError, DifferenceDeclinedError, ValueError, KeyError) as error:
             operation.error = INVALID_RESPONSE
             operation.message = f"status {response.http_status}, body {response.body[:100]!r}: {error!r}"
         finally:
             operation.end_s = time.time()
             self.writer.write_event(operation)
         return response
+
+    def add_base(self, request: Request, base: Base) -> Request:
+        """Return `request` with its body, if any, as a difference from `base`, if the schemas match."""
+        if not request.body:
+            return replace(request, base=base)
+        if not request.body.startswith(header := base.schema.header):
+            return request
+        difference = encode_difference(base, header, get_payload(request.body))
+        return replace(request, base=base, difference=difference)
 
     async def probe_readiness(self, node_index: int) -> int:
         """Return the status of a node's `/servingz`, or 502 if it does not answer. Nothing is recorded."""
@@ -178,6 +214,8 @@ class Recorder:
             operation.receipt = error.receipt
             return
         operation.error = None
+        if request.base and response.headers.get("content-encoding") == CONTENT_CODING:
+            body, operation.has_difference_response = bytes(decode_difference(request.base, body)), True
         if operation.kind == "upload":
             operation.receipt = msgspec.json.decode(body, type=Receipt)
         elif operation.kind == "get_status":
@@ -194,6 +232,10 @@ class Recorder:
             models = self._models_by_etag[operation.client_id]
             models[format_etag(envelope.model.version, envelope.model.digest)] = envelope.model
             operation.reference_digest = self._compute_reference_digest(envelope.model)
+            if self.uses_differences:
+                model, schema = envelope.model, self.workload.find_schema(body)[1]
+                base = Base(schema, model.version, model.digest, get_payload(body))
+                self.bases[operation.client_id][model.version] = base
             if envelope.receipt:
                 self.synced_uploads.add((envelope.receipt.client_id, envelope.receipt.sequence))
 

@@ -39,6 +39,8 @@ class Report(msgspec.Struct, kw_only=True):
     fault_count: int
     credential_change_count: int
     outcome_counts: dict[str, int]
+    difference_counts: dict[str, int]
+    """Of successful operations."""
     stale_read_count: int
     read_back_count: int
     verified_upload_count: int
@@ -82,6 +84,13 @@ def create_report(history: History, checks_timing: bool = False) -> Report:
         outcome_counts=dict(
             sorted(Counter(f"{item.kind}: {item.error or 'ok'}" for item in operations).items())
         ),
+        difference_counts={
+            "requests": sum(item.has_difference_request and not item.error for item in operations),
+            "responses": sum(item.has_difference_response for item in operations),
+            "library_requests": sum(
+                item.has_difference_request and item.is_proxied and not item.error for item in operations
+            ),
+        },
         stale_read_count=sum(item.is_stale for item in operations),
         read_back_count=sum(
             item.is_final and item.kind == "get_upload" and not item.error for item in operations

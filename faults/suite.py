@@ -12,7 +12,17 @@ DURATION_S = 900
 LARGE_PARAMETER_COUNT = 4_200_000
 """Above 16 MB in float32, at which the nodes extend their timeouts."""
 RESIZE_NODE_COUNTS = ("1", "3", "5", "9", "15", "5", "1")
-STAGE_NAMES = ("faults", "models", "upgrades", "transfers", "access", "overload", "resize", "resize-faults")
+STAGE_NAMES = (
+    "faults",
+    "models",
+    "differences",
+    "upgrades",
+    "transfers",
+    "access",
+    "overload",
+    "resize",
+    "resize-faults",
+)
 ISOLATION_COMMAND = ("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
 
 Stage: TypeAlias = dict[Path, list[str]]
@@ -65,6 +75,7 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         | create_fault_run("extension", 5, "--extension-count=6", "--syncs-per-s=30", *node_faults)
         | create_fault_run("shared", 5, "--other-federations=2", "--seal-history", "--syncs-per-s=20")
         | create_fault_run("slice", 9, "--only=slice", "--syncs-per-s=30"),
+        "differences": create_fault_run("differences", 3, "--uses-differences=true", "--syncs-per-s=30"),
         "upgrades": create_fault_run("upgrade", 5, "--only=upgrade", "--syncs-per-s=50"),
         "transfers": create_scenario_run("move")
         | create_scenario_run("restore")

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterator
 
-from faults.checker import RETRYABLE_ERRORS, SYNC_TARGET_S, Violation, compute_outage_s
+from faults.checker import DECLINED_DIFFERENCE, RETRYABLE_ERRORS, SYNC_TARGET_S, Violation, compute_outage_s
 from faults.history import Completion, FaultEvent, History, LibraryCall, Operation
 from fedkin.client.http.transport import DEFAULT_TIMEOUT_S
 
-_REQUEST_ERRORS = RETRYABLE_ERRORS - {"model_pending"}
-"""`model_pending` acknowledges the upload. The duration of the whole sync bounds the delay of its model."""
+_REQUEST_ERRORS = RETRYABLE_ERRORS - {"model_pending", DECLINED_DIFFERENCE}
+"""`model_pending` acknowledges the upload. The duration of the whole sync bounds the delay of its model.
+A node may decline any difference, and the sender then repeats the request with the plain body."""
 
 
 def _list_outages(history: History) -> list[FaultEvent]:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from faults.credential_traffic import CredentialChanger
 from faults.history import DurabilityEvent, Header, HistoryWriter, Operation, load_history
 from faults.http_traffic import HttpClient
-from faults.library_traffic import FaultyClient, LibraryClient
+from faults.library_traffic import FaultyClient, LibraryClient, write_slow_link
 from faults.proxy import run_proxy
 from faults.recorder import Recorder
 from faults.workload import Workload
@@ -50,6 +50,8 @@ class TrafficSettings(msgspec.Struct, frozen=True, kw_only=True):
     """Extensions of the model during the run. It needs a single load machine, and no restore."""
     extension_interval_s: float = 20.0
     """The mean time between two attempts."""
+    uses_differences: bool = False
+    """Send bodies as differences. The library's clients start with the state of a slow link."""
     upload_retention_s: float = 20.0
     history_retention_s: float = 300.0
     seed: int = 1
@@ -169,6 +171,8 @@ class Traffic:
             endpoints = await stack.enter_async_context(run_proxy(recorder, seed))
             for index in filter(_uses_library, range(len(self.credentials))):
                 proxied = replace(self.credentials[index], endpoints=endpoints, ca_certificate=None)
+                if recorder.uses_differences:
+                    write_slow_link(directory / proxied.client_id)
                 if index == 0:
                     faulty_client = FaultyClient(recorder, proxied, directory, seed)
                     actions.append(_Action(faulty_client.inject_fault, FAULTY_CLIENT_INTERVAL_S, 0))
@@ -231,7 +235,9 @@ async def open_traffic(
         exact_neighbor_count=settings.neighbor_count if is_count_exact else None,
     )
     with HistoryWriter(path, header) as writer:
-        async with Recorder(endpoints, credentials[0].ca_certificate, workload, writer) as recorder:
+        async with Recorder(
+            endpoints, credentials[0].ca_certificate, workload, writer, settings.uses_differences
+        ) as recorder:
             if is_count_exact:
                 await _add_candidates(admin, recorder, settings)
             changer = CredentialChanger(admin, admin_token, recorder, settings.client_prefix, settings.seed)
