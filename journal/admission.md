@@ -208,3 +208,23 @@ load, where the slow node delays every round anyway. I could not measure it at s
 |---|---|---|
 | First pair | 82, 884, 1,238 | 67, 1,308, 1,905 |
 | Second pair | 63, 746, 904 | 43, 729, 1,058 |
+
+## The thresholds of release 0.5.0
+
+When memory is short, bodies unfinished after 1 s are refused first. The older half of them is spared while 1 Mbit/s explains their delay.
+
+An upload whose client disconnects within 0.5 s of its body is taken beyond the limit on waiting requests. So without `Expect`, that 503 follows the body by 0.5 s.
+Bodies that wait for this decision get an eighth of `max_admitted_bytes`, and no upload is taken beyond the limit once three quarters of the node's bytes or requests are in use. Further ones get the 503 before their body.
+A body that is answered early is discarded. While it arrives at 16 KB/s or more, its client need not read.
+
+These limits refuse the federation above its [share](../docs/federations.md) first.
+
+`Retry-After` is 1 to 3 s for 429. For `overloaded` it is the federation's backlog on that node, 1 to 30 s, or 1 s for an upload while another node is idle and for a read while the node waits for a quorum.
+`Fedkin-Retry-After-Ms`, if present, is the exact time that the node has reserved for this request, up to 10 minutes. Returning earlier only adds load.
+
+A node declines TLS handshakes with the alert `user_canceled`. The client library offers the ALPN name `fedkin-federation-` plus the first 12 hexadecimal digits of the SHA-256 of its
+federation's name. Such a client is declined only while its federation has a backlog, or if it has waited too long for the handshake. Four bytes follow the alert: the retry delay in milliseconds, little-endian.
+
+Other clients are declined during a backlog of 2 s if only one federation has used the node for 15 minutes. Once the wait for a handshake has been too long, at most 3 s, they are also declined if they wait over 0.1 s. Wait 2 to 10 s at random, longer each time.
+`fedkin_request_errors_total{operation="handshake"}` counts these. At least 50 handshakes a second are exempt, for health checks, scrapes and the admin commands: those whose ALPN list lacks
+`fedkin-backoff`. The client library offers that name beside `http/1.1`. A fleet of your own clients should too, or it uses up the exemption.

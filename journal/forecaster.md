@@ -98,3 +98,21 @@ JAX compiles per shape, and every store has its own number of products and days.
 NumPy from prefix sums, for sampled examples only, and JAX sees fixed chunks of 16 batches. A process compiles once
 however many stores it runs; a test checks that. A small store's pass takes 6.6 ms of CPU, of which features are
 2.7 and the gradient steps 2.5.
+
+## How release 0.5.0 reads a store's sales
+
+| In the file | Meaning |
+|---|---|
+| Several rows for a product and day | Summed. A sum that is negative after [returns have moved to their sales](../docs/sales-files.md#which-rows-count) counts as 0. |
+| No row for a product | Sold 0, at the price and promotion of a row beside it. The more a promotion raises sales, the fewer such days count as promoted. If the file lists promoted days with 0 units, no other day counts as promoted. |
+| Sales of today | Not counted without `--include-today`. Today's plan rows and promotions apply, as does a price with about a usual day's units or at the end of a price cut. A first sale lists its product, and several units relist a discontinued one. |
+| No sale on a day, or only a few stray units | Closed. Regularly closed weekdays and holidays are forecast as 0. |
+| A day or week that overlaps `--closed` | Left out, so keep the option after you reopen. |
+| `in_stock` | If false, the day is not low demand. If true, a zero is, except before a launch that the later sales show. An unknown word states nothing, nor does false while the product sells for over 42 days. |
+| Dates a week apart, or a header such as `week` | Weekly sales, and forecasts dated by the week's first day. A running or partial week is not counted. Unless the header says "start" or "ending", a question asks for `--week-date first` or `last`. |
+| `731` for the catalog's `00731` | The same product, if only one matches. Outside the catalog, `42` and `042` are two products if they sell during the same time. |
+| Today or a later date, with empty units | A planned price or promotion. A price without a promotion lasts until the next one. Without a plan, the latest regular price applies. A cut of under 15% counts from its second day. |
+| A rise or fall beyond the product's usual variation that holds for 2 weeks (3 in weekly sales) | The product's new level. |
+| One or two unexplained peaks | Bulk sales: left out with their prices, and listed in the report. |
+
+A few leftover units relist nothing, nor do sales for under a week that a week without any follows. Nor does a plan row if `in_stock` is false, or if the plan names nearly all products, discontinued ones included.

@@ -84,3 +84,45 @@ A partly repeated day without a header, a title or three receipts; a title of on
 
 A second reader checked each against its twin: a second till, a page number, a footer, a further void, and a product that never sold. `UNSEEN_BOUNDARIES` in `tests/forecast/test_blocks.py` has them.
 The last was no true twin for a word such as `Voids`, which a sheet with a column per date already asked about. Rows now get the same question (21 for 17 before).
+
+## The rules of release 0.5.0
+
+### Which rows count
+
+- A row with negative units or a negative amount is a return. If it exceeds its day's sales, it moves to an equal sale of the last 31 days.
+  On a day with a sale, a negative price below half of the product's median is a coupon and counts as 0, unless as many units were sold at that price.
+- A void, cancelled or refunded sale is left out together with the row that reverses it. A status on a receipt's first row holds for its lines.
+- A column is a question if it is a status or type with unknown values, has words such as `Waste`, or separates rows that differ in sign,
+  size or price. Once an option names the column, further doubts are warnings. A `--where` that drops voids and keeps their sales is a question too.
+- So is a column of up to six unknown words, unless it has one value for each product or day, or its header names a cashier, a payment, a channel or the like.
+  Beside a column of statuses or types, one word must also fill most rows. Rows count whatever their other columns say, so check the units by each value, which `inspect` prints.
+- In a report that states each date once, a row that repeats the product above is a subtotal if it sums several rows. If such rows only copy one, they are a question.
+- `Bakery Total`, or just `Bakery`, is a subtotal only if it sums the adjacent rows. `--count-unknown HEADER`, with the products' header, makes it a product.
+
+Totals, sales in the future and rows with an unreadable date, product or units are left out and reported. So are codes like `4.00638E+12`, and barcodes as units:
+over a billion, or from 10,000 and 1,000 times the product's median. The file is refused if that is over half of the rows, or if over 2% of the rows, and more
+than two, are unreadable sales. So is a file with a column of units whose date is unreadable, a second header with other columns, a second sheet without a header, or stray double quotes that enclose rows.
+A file that ends without a line break, in a number far below its product's others, is a question.
+
+### Titles and appended exports
+
+A repeated header, or a row that has words and is no sale, starts a block. If blocks have different titles, each title needs one answer.
+Titles above the only block, footers, totals, dates and page numbers need none. `#` stands for a date or a number, so answers hold for later exports.
+A code alone in its row, such as `0018` or `#18`, is a title, except in the column of products, stores or receipts. A plain `18` is not, since it may be a page number or a sum.
+`Totals` without a number is a title if the next row is a sale. Above a new day it is a footer if it also follows the last sale, or separates all days.
+A word in the units column of a row without a product is a title, except `Closed`, `Holiday` or the like on a day without sales.
+
+| Question | Answers |
+|---|---|
+| Are the rows under a title sales? | `--count-section Bakery` (also for notes and summary lines), `--where 'section title!=Voids'`, `--subtract 'section title=Returns'` |
+| Which store is this? | `--where 'section title=Store: North'` also leaves out every other `Store:` |
+| Does a dropped or subtracted section end at the next title, `(header)` or `(new day)`? | `--end-section 'Voids=(header)'`, or `--continue-section` |
+| Voids or the like have 20 rows, and a quarter as many as the sales. Are all of them voids? | `--continue-section 'Voids=(many rows)'` |
+| Two blocks have the same product, date, time and receipt | `--overlap replace` keeps the newer rows, and `sum` both. `replace-reports` replaces only across a header, and `replace-sections` only under the same title |
+
+A new title is a new question. For free notes, pass `--ignore-column`, or a prefix as in `--count-section 'Cashier: *'`.
+An answer applies to the whole file. `replace` asks again, as at a page break within a day, unless the newer block has at least the units of 80% of the older block's rows of those days.
+`replace-reports` and `replace-sections` do not ask, so under them a product's day must not span a page break.
+Three receipts that recur in the same order on one day also start a block, as a header does.
+Other rows that repeat within a block are summed, but a day whose rows all occur twice, with four or more different units, is a question.
+Store and product codes overlap without their leading zeros, unless one block has both `007` and `7`. They remain two codes in the result. Receipt numbers never keep leading zeros.
