@@ -12,6 +12,7 @@ import signal
 import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from faults.network import FIRST_GROUP_ID
@@ -64,7 +65,7 @@ def _offset_wall_clock(path: Path) -> None:
     time.time = lambda: time.time_ns() / 1e9
 
 
-def launch_node() -> None:
+def launch_node(patch_modules: Callable[[], None] = lambda: None) -> None:
     config = load_config(Path(sys.argv[-1]))
     if os.geteuid() == 0:
         os.setgid(FIRST_GROUP_ID + config.node_index)
@@ -73,6 +74,7 @@ def launch_node() -> None:
     if release_offset := read_release_offset(config):
         install_release(release_offset)
     _seal_history_on_request(get_sealing_path(config))
+    patch_modules()
     runpy.run_module("fedkin", run_name="__main__")
 
 

@@ -134,9 +134,14 @@ class ResizeRunner:
         self.events.append(event)
 
     def _wait_for_all_nodes(self, node_count: int) -> None:
-        """A further fault must not add to the last one. Raises `NodeStartError` if a node has exited."""
-        status = self._cluster.admin.get_resize_status()
-        self._cluster.wait_until_ready(range(max(node_count, len(status.members))), RECOVERY_TIMEOUT_S)
+        """A further fault must not add to the last one. A seal during the wait can remove nodes."""
+        cluster = self._cluster
+
+        def are_nodes_ready() -> bool:
+            member_count = len(cluster.admin.get_resize_status().members)
+            return all(map(cluster.is_node_ready, range(max(node_count, member_count))))
+
+        wait_until(are_nodes_ready, "all nodes are ready", RECOVERY_TIMEOUT_S)
 
 
 def run_resizes(

@@ -82,7 +82,12 @@ An independent review found these, each with a test on a real cluster that faile
 | A disk from the middle of a resize knows the target's generation, so both checks for old disks passed, and a former single node served from the sealed log | The target's `node.toml` on a kept machine requires the seal. A node whose log lacks a peer's seal after a read barrier exits |
 | With `etcd` as a symbolic link, deleting the old log stopped the node at every start | A link or a mount point is emptied |
 
-The reverse of the second defect remains: in `joining`, the new machine is no witness in the next log, so a wiped node of three cannot rejoin that log. The cluster serves, and the resize must be repeated.
+The second fix left its reverse: in `joining`, the old machine is no witness in the next log, so a wiped node of three never rejoined that log, and the resize waited until the test's timeout of 120 s.
+Alternating there too would have linked a serving node to a standby for half of the time. The cause of both was one link for two machines. A node now keeps a second link to the
+machine that does not act, for the calls of that machine's log, and the alternation is deleted.
+
+A `ConvertedRecord` stays valid as long as the incarnation, which corruption does not change. So the seal now also needs the heartbeats of a durable subset to report
+no repair in the target's layout. Requiring it of all nodes was rejected without a run: one slow node that keeps missing frames could delay the seal forever.
 
 A node cannot rewrite its `node.toml`, which is read-only under systemd. It saves the members in its data directory instead, so the file matters only after the disk is lost.
 
@@ -102,6 +107,18 @@ In the first row the resizes took 7.5, 7.3, 8.5, 22 and 7.7 s, mostly to start p
 seven wiped nodes rejoined, at a load average of 170.
 
 `python -m faults run DIRECTORY --nodes 3 --resize-from 1 --faults 45` ran 47 faults on a resized cluster, with power cuts and a start from copies, without a violation.
+
+Later runs, one each, on four cores. No promise was violated, and no `sync` raised.
+
+| Sizes | Faults | Syncs | Median | p99 | Longest |
+|---|---|---|---|---|---|
+| 3, 5, 3, with 200,000 parameters and 26 syncs a second of 30 offered | The wipes | 3,598 | 0.38 s | 1.8 s | 2.4 s |
+| The same at 20 offered, beside four test clusters on those cores | The wipes | 2,287 | 0.22 s | 2.8 s | 3.2 s |
+| 3, 5, 7, 3, at 6 syncs a second | `--step-faults=partitions`: a minority for 3 or 15 s in each step | 1,225 | 0.04 s | 0.42 s | 0.59 s |
+UPGRADE
+
+In the first row, the longest sync was among the first of the clients; during the resizes it took 1.6 s at most.
+After one partition, a node of the minority committed a `suspend`. The resize converted again and was sealed 0.8 s later.
 
 Not measured: a conversion of many gigabytes, its effect on a burst, and anything between machines.
 
