@@ -115,9 +115,9 @@ Later runs, one each, on four cores. No promise was violated, and no `sync` rais
 | 3, 5, 3, with 200,000 parameters and 26 syncs a second of 30 offered | The wipes | 3,598 | 0.38 s | 1.8 s | 2.4 s |
 | The same at 20 offered, beside four test clusters on those cores | The wipes | 2,287 | 0.22 s | 2.8 s | 3.2 s |
 | 3, 5, 7, 3, at 6 syncs a second | `--step-faults=partitions`: a minority for 3 or 15 s in each step | 1,225 | 0.04 s | 0.42 s | 0.59 s |
-UPGRADE
+| The same | `--step-faults=upgrade`: a third of the nodes in each step, and `finalize` after each size | 1,083 | 0.06 s | 0.53 s | 1.4 s |
 
-In the first row, the longest sync was among the first of the clients; during the resizes it took 1.6 s at most.
+In the first row, the longest sync began in the first 3 s, when all 100 clients started at once, together with the first resize.
 After one partition, a node of the minority committed a `suspend`. The resize converted again and was sealed 0.8 s later.
 
 Not measured: a conversion of many gigabytes, its effect on a burst, and anything between machines.
@@ -125,7 +125,7 @@ Not measured: a conversion of many gigabytes, its effect on a burst, and anythin
 ## An old quorum after a growth
 
 A review found by reading that a quorum of the earlier size, started from snapshots of whole machines and isolated from the added nodes, acknowledges uploads that are lost.
-I expected to need a fence with the configuration's generation. `tests/server/test_old_quorum.py` reproduces the case (one node grows to three), and shows that two existing checks already cover most of it:
+I expected to need a fence with the configuration's generation. `tests/server/test_old_quorum.py` reproduces the case (one node grows to three, and with an archive also three to five), and shows that two existing checks already cover most of it:
 
 | Case | Result |
 |---|---|
