@@ -58,3 +58,9 @@ A review found three, each with a test in `tests/access/test_tokens.py`.
 
 A read barrier for each request is exact, and costs one round trip. But the dashboard and the status matter most in an outage. So a viewer's routes use the lease of the
 clients' stale reads, and a revocation waits for that lease as theirs does. A request with a body is checked again after the body, or a slow sender could outlast its revocation.
+
+## A rollback of all disks without an archive
+
+After it, every node has the bytes of a cluster that was stopped just before `token revoke`, and gets the same inputs. That cluster must accept the token, so no node can refuse it,
+unless every start of all nodes ends every named token. The administrator's machine is outside the rollback, though. So `token revoke` leaves an empty file with the `token_id` beside the
+saved states, and `cluster status` reports such a token if it is valid, as it does a client's. The token works until then.

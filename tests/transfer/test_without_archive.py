@@ -20,8 +20,10 @@ from tests.transfer.commands import (
     get_client_states,
     get_status,
     resume_federation,
+    roll_back_cluster,
     run_command,
     suspend_federation,
+    take_snapshot,
 )
 from tests.transfer.interruptions import InterruptingAdmin, Interruption, StallingAdmin
 
@@ -210,6 +212,18 @@ def test_refused_deletion_does_not_clear_a_concurrent_deletion(clearing_time, fi
             files.clear_deletion(name, status.history_id)
     run_command(first, "federation", "restore", path)
     assert "--undelete" in resume_federation(first, name, "--trust-credentials", exit_code=1)
+
+
+def test_status_reports_a_named_token_that_a_disk_rollback_has_revived(tmp_path):
+    with LocalCluster(1, archive=None) as cluster:
+        cluster.admin.create_token("former", "owner", lifetime_s=None)
+        take_snapshot(cluster, tmp_path / "snapshot")
+        cluster.admin.revoke_token("former")
+        get_status(cluster)
+        roll_back_cluster(cluster, tmp_path / "snapshot")
+        assert "Run 'fedkin token revoke former'" in get_status(cluster, exit_code=5)
+        run_command(cluster, "token", "revoke", "former")
+        get_status(cluster)
 
 
 def test_status_during_a_replacement_reports_no_rollback(first, name, path):

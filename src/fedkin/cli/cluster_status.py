@@ -1,5 +1,7 @@
 """`fedkin cluster status`."""
 
+from contextlib import suppress
+
 import click
 
 from fedkin.cli.cluster_resize import describe_resize
@@ -8,7 +10,7 @@ from fedkin.cli.usage import print_usage
 from fedkin.client.admin import AdminClient
 from fedkin.client.admin.saved_states import RolledBackError
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
-from fedkin.protocol.errors import FederationMovedError, NotFoundError
+from fedkin.protocol.errors import FederationMovedError, NotFoundError, PermissionDeniedError
 from fedkin.protocol.messages import ArchiveStatus, ClusterStatus
 
 _MAX_USAGE_ROW_COUNT = 10
@@ -69,6 +71,12 @@ def _report_rollbacks(admin: AdminClient, status: ClusterStatus) -> bool:
             messages.append(str(error))
         except (NotFoundError, FederationMovedError) as error:
             click.echo(f"Warning: {error}", err=True)
+    with suppress(PermissionDeniedError):  # Only an owner can list tokens.
+        messages += [
+            f"token {token.name!r} was revoked, but is valid again. Run 'fedkin token revoke {token.name}"
+            f"{f' --federation {token.federation}' if token.federation else ''}'"
+            for token in ([] if status.archive else admin.list_revived_tokens())
+        ]
     for message in messages:
         click.echo(f"ROLLED BACK: {message}.", err=True)
     return bool(messages)

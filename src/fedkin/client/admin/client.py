@@ -34,6 +34,7 @@ from fedkin.protocol.messages import (
 from fedkin.protocol.names import generate_token, hash_token
 from fedkin.protocol.replacement import PartitionUpdate
 from fedkin.protocol.schema import Schema
+from fedkin.protocol.tokens import TokenInfo
 
 
 class AdminClient(TokenApi, ReplacementApi):
@@ -228,6 +229,16 @@ class AdminClient(TokenApi, ReplacementApi):
     def wait_for_changes(self, name: str, *, invalidates_tokens: bool = True) -> None:
         self.local_files.save_federation(name)
         super().wait_for_changes(name, invalidates_tokens=invalidates_tokens)
+
+    def list_revived_tokens(self) -> list[TokenInfo]:
+        """Return the valid named tokens that this admin file has revoked. Only a disk rollback causes one."""
+        token_ids = self.local_files.list_revoked_token_ids()
+        tokens = self.list_tokens() if token_ids else []
+        return [token for token in tokens if token.state == "valid" and token.token_id in token_ids]
+
+    def _revoke_until_complete(self, name: str, token_id: str) -> None:
+        super()._revoke_until_complete(name, token_id)
+        self.local_files.save_token_revocation(token_id)
 
     def erase_client(self, federation: str, client_id: str, *, confirm: str) -> list[str]:
         """Revoke a client, erase its data irreversibly, and rebuild the current models that used it.

@@ -120,6 +120,13 @@ class LocalFiles:
                     names.append(name)
         return names
 
+    def save_token_revocation(self, token_id: str) -> None:
+        if self._states:
+            self._states.save_token_revocation(token_id)
+
+    def list_revoked_token_ids(self) -> set[str]:
+        return self._states.list_revoked_token_ids() if self._states else set()
+
     def load_saved_changes(
         self, name: str, status: PhaseStatus, clients: list[ClientSummary]
     ) -> LocalChanges:

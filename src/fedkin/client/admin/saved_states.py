@@ -22,6 +22,8 @@ from fedkin.protocol.rollback_log import RollbackLog, merge_rollbacks
 from fedkin.protocol.transfer import Counter, PhaseStatus, UnixTime, get_cluster_id
 
 SUFFIX = ".federations"
+REVOCATION_SUFFIX = ".revoked"
+"""Of an empty file whose stem is the `token_id` of a revoked named token."""
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -126,6 +128,17 @@ class SavedStates:
                 )
         except OSError as error:
             _logger.warning("cannot write %s, so a restore will not repeat the last changes: %s", path, error)
+
+    def save_token_revocation(self, token_id: str) -> None:
+        path = self.directory / f"{token_id}{REVOCATION_SUFFIX}"
+        try:
+            create_directory(self.directory, 0o700)
+            write_atomically(path, b"", 0o600)
+        except OSError as error:
+            _logger.warning("cannot write %s, so no status will detect a loss of it: %s", path, error)
+
+    def list_revoked_token_ids(self) -> set[str]:
+        return {path.stem for path in self.directory.glob(f"*{REVOCATION_SUFFIX}")}
 
     def _get_path(self, name: str, origin_id: str, history_id: str) -> Path:
         """Before release 0.3.0 a federation got no `origin_id`, so only its cluster identifies it."""

@@ -195,7 +195,7 @@ class Call(Generic[T]):
             task.exception()  # Marks the error of a losing attempt as retrieved.
         self._request.may_be_applied |= attempt.may_be_applied
 
-    def _record_failure(self, attempt: Attempt, error: FedkinError) -> bool:
+    def _record_failure(self, attempt: Attempt, error: FedkinError, *, is_ready: bool = False) -> bool:
         """Return whether the attempt has transferred bytes that the next one can continue from."""
         has_progressed = attempt.record_interruption()
         now = time.monotonic()
@@ -204,7 +204,7 @@ class Call(Generic[T]):
         self._retry_times[attempt.endpoint] = now + attempt.retry_after_s
         if not isinstance(error, OverloadedError | RateLimitedError) and attempt.redirect_url is None:
             attempt.endpoint.avoid()
-        if self._on_outage and len(self._errors) == len(self._endpoints):
+        if self._on_outage and not is_ready and len(self._errors) == len(self._endpoints):
             self._report_outage(self._describe_errors())
         return has_progressed
 
@@ -316,7 +316,8 @@ class Call(Generic[T]):
                 attempt.is_accepted and is_live and silence_s < MAX_TIMEOUT_FACTOR * self._timeout_s
             )
             if alternative is not None or (now >= self._deadline and not is_answer_expected):
-                self._record_failure(attempt, UnavailableError(f"no response for {silence_s:.1f} s"))
+                error = UnavailableError(f"no response for {silence_s:.1f} s")
+                self._record_failure(attempt, error, is_ready=bool(is_ready))
                 return alternative if now < self._deadline else None
 
     async def _probe_endpoints(self, attempt: Attempt) -> tuple[bool | None, Endpoint | None]:
