@@ -114,6 +114,7 @@ Later runs, one each, on four cores. No promise was violated, and no `sync` rais
 |---|---|---|---|---|---|
 | 3, 5, 3, with 200,000 parameters and 26 syncs a second of 30 offered | The wipes | 3,598 | 0.38 s | 1.8 s | 2.4 s |
 | The same at 20 offered, beside four test clusters on those cores | The wipes | 2,287 | 0.22 s | 2.8 s | 3.2 s |
+| 5, 9, 5, with 200,000 parameters and 11 syncs a second | The wipes | 986 | 0.11 s | 1.9 s | 2.2 s |
 | 3, 5, 7, 3, at 6 syncs a second | `--step-faults=partitions`: a minority for 3 or 15 s in each step | 1,225 | 0.04 s | 0.42 s | 0.59 s |
 | The same | `--step-faults=upgrade`: a third of the nodes in each step, and `finalize` after each size | 1,083 | 0.06 s | 0.53 s | 1.4 s |
 
