@@ -4,15 +4,18 @@ Local nodes share their cores and disk. So only their bytes and CPU time predict
 """
 
 import contextlib
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import click
 import numpy as np
 import psutil
 
 from fedkin.client.admin.admin_file import load_admin_file
+from fedkin.protocol.files import write_atomically
 from fedkin.protocol.messages import FederationSettings
 from fedkin.simulation.burst.report import create_report, format_report
 from fedkin.simulation.burst.runner import BurstRunner, Fault
@@ -32,7 +35,12 @@ def main() -> None:
 @click.option("--clients", "client_count", default=2400)
 @click.option("--syncs-per-s", default=40)
 @click.option("--duration-s", default=20)
-def measure_lost_slice(node_count: int, client_count: int, syncs_per_s: int, duration_s: int) -> None:
+@click.option(
+    "--gil-hold-ms", default=0.0, help="Added to each handover of the GIL; tenfold on two survivors."
+)
+def measure_lost_slice(
+    node_count: int, client_count: int, syncs_per_s: int, duration_s: int, gil_hold_ms: float
+) -> None:
     """Run a burst without a failure, one in which all holders of a slice die, and one more without them."""
     workload = Workload(
         client_count=client_count,
@@ -44,11 +52,15 @@ def measure_lost_slice(node_count: int, client_count: int, syncs_per_s: int, dur
         retry_share=0,
         timeout_s=60,
     )
-    with LocalCluster(node_count, tls=True) as cluster, contextlib.ExitStack() as stack:
+    command = [sys.executable, str(Path(__file__).with_name("throttled_node.py"))]
+    with LocalCluster(node_count, tls=True, node_command=command) as cluster, contextlib.ExitStack() as stack:
         target, shard = load_admin_file(cluster.admin_path), Partition(0, 1)
         runner = stack.enter_context(BurstRunner(target, workload, shard, 1))
         enroll_fleet(target, workload, shard, FederationSettings())
         runner.preload_clients()
+        for node in range(node_count if gil_hold_ms else 0):
+            hold_ms = gil_hold_ms * (10 if node in (2, node_count - 1) else 1)
+            write_atomically(cluster.directory / f"node-{node}" / "gil_hold_ms", str(hold_ms).encode())
 
         @contextlib.contextmanager
         def kill_holders() -> Iterator[None]:

@@ -60,3 +60,8 @@ A holder that declined used to be replaced by the stand-ins at once, which decod
 |---|---|
 | p99 0.3 s in a burst while a node is killed | 0.21 and 0.23 s in two bursts of 600 syncs of 200,000 parameters in 40 s, which is a fifth of the goal's rate |
 | p99 1 s while a zone fails and returns | Nine nodes at 30 syncs/s: 0.40 s after a kill, 0.63 s in a pause. In the return, 1.13 s after a kill and 0.76 s after a pause. The starting nodes take the same three cores |
+
+## A review of the silence limit
+
+No promise depends on it: refusals follow the upload's own deadline, and the lease for stale reads follows commits. A slow node reads all waiting heartbeats at one tick, with and without TLS, so its view does not age.
+Two costs remain. One gap of 0.7 to 2 s on any link raises the limit for all peers, and it takes up to 50 s to return. And stand-ins have no hedge against silence, so a paused one then delays all blends for 2 s.

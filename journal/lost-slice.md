@@ -80,3 +80,47 @@ Two smaller changes came first, when I took the cause for the interpreter's time
 | Parts with under 3 MiB of inputs are blended on the event loop | The degraded burst took 1.6 instead of 2.0 times the CPU time of the healthy one, in runs that differ by 15% anyway |
 
 The tests of a stand-in with a disk fault had become weak: a random byte chose the decoder, so the faulty node mostly had no work. They now assign everything to it.
+
+## Handovers of the GIL
+
+On separate machines the bulk decoding still reached only 115 to 145 uploads a second on each node. The roofline for a node's 2,000 uploads:
+
+| Resource of a survivor | Work | Time |
+|---|---|---|
+| Link, at 230 MB/s | 0.36 GB each way | 1.6 s |
+| Disk | 6,000 reads of 69 KB, 0.41 GB | 1 to 3 s. Its rate on those machines is not known |
+| Cores, for TLS, checksums and decoding | About 1 s | 0.2 s |
+| The interpreter | 24,000 keys as a blender and 24,000 as a decoder | About 0.2 s, estimated |
+
+I expected Python's time for each upload. But the stand-ins' code was only a tenth of the main thread's samples. The time went into *waiting*, in three ways:
+
+- A miss made three nested calls, and each passed about eight iterations of event loops that also served clients. On two nodes an iteration took over 0.5 s.
+- A read released the GIL three times for each segment, to open, read and close it. Requested inputs are scattered, so that was nearly three times for each fragment.
+- Every blend needed all twelve nodes, and a node preferred sources in its own zone, however slow.
+
+Earlier local runs could not show this, since their nodes starve evenly. `benchmarks/throttled_node.py` adds a thread that sleeps while it holds the GIL, like one whose host has preempted it, and needs no core.
+
+`benchmarks/recovery.py lost-slice --clients 4000 --syncs-per-s 50 --duration-s 10 --gil-hold-ms 2` has that setup: 15 nodes, with holds of 2 ms, and 20 ms on two survivors. The runs used two generator processes and five cores, which they nearly saturate and other work shared.
+One run each. Without a failure the longest sync took 1.1 to 1.2 s. Each row adds to the previous one, so a change's own gain is the difference.
+
+| Change | Burst with the failure: p50; maximum | `model_pending`, of 500 | Next burst: p50; maximum |
+|---|---|---|---|
+| Before | 5.25 s; 12.8 s | 348 | 0.57 s; 4.6 s |
+ABLATION_ROWS| A request's parts are blended in one kernel call, and joined without NumPy | 1.15 s; 7.8 s | 19 | 0.33 s; 1.9 s |
+| Lagging nodes neither stand in nor serve as sources. Twice the loads in progress, which this size does not use | 0.24 s; 2.4 s | 0 | 0.22 s; 1.3 s |
+FINAL_ROW
+| Decision | Reason |
+|---|---|
+| A second event loop, and no threads with channels of their own like the holders' | The first loop accepts channels, one in about three iterations, and the failure is when they would be opened. The asynchronous code also stayed as it was |
+| A node publishes that it lags, and no part is hedged by its latency | A node that is asked for the first time has no inputs, so a hedge would decode them all. Only a shared verdict keeps the nodes' choices equal |
+| A part that moves goes to its previous node too, until the new one answers first | Blends do not wait while the new node loads |
+| Uploads without a blend are sent to the stand-ins too | They were misses, which kept later blends late, so that further uploads were only stored. Its gain is not measured by itself |
+| The limits on a federation's blends stay | With the decoders stopped for 3 s, on 7 nodes with the goal's 65 syncs/s for each survivor and small models, the longest sync took 3.9 s and no read was refused. After 6 s it took 10.1 s, and the backlog was gone 5 s later |
+
+### What failed, and what is not shown
+
+The first verdict followed the last 16 ticks and allowed a third of the nodes. With 24,000 small models on saturated cores, the decoding itself made three healthy nodes lag. Each passed its work on, and 33,500 uploads were decoded instead of 25,000.
+With 48 ticks and a quarter, none did. But one throttled node was then recognized only during the failure, so the least lag is now 5 instead of 10 ms.
+
+Both of those runs took **15 to 16 s** for their longest sync, at 150 and 100 syncs/s. Their twelve survivors shared five cores with a test suite, and needed about 2 s of CPU time each beyond the next burst's.
+So they neither show nor exclude the goal of 5 s. A stand-in with a slow disk or link, but a timely loop, still delays every blend.

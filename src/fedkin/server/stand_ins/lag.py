@@ -11,7 +11,7 @@ from fedkin.cluster.network.peers import PeerStatus
 RECOVERY_DELAY_S = 60.0
 """A node without work looks fast, and each change of the stand-ins decodes uploads again."""
 _LAG_FACTOR = 2.5
-_MIN_LAG_S = 0.01
+_MIN_LAG_S = 0.005
 """A call waits for the GIL about five times as long as a timer does."""
 _SMOOTHING_COUNT = 48
 """The decoding after a failure delays the data loop for some seconds, and must not move any part."""
