@@ -101,14 +101,17 @@ I expected Python's time for each upload. But the stand-ins' code was only a ten
 Earlier local runs could not show this, since their nodes starve evenly. `benchmarks/throttled_node.py` adds a thread that sleeps while it holds the GIL, like one whose host has preempted it, and needs no core.
 
 `benchmarks/recovery.py lost-slice --clients 4000 --syncs-per-s 50 --duration-s 10 --gil-hold-ms 2` has that setup: 15 nodes, with holds of 2 ms, and 20 ms on two survivors. The runs used two generator processes and five cores, which they nearly saturate and other work shared.
-One run each. Without a failure the longest sync took 1.1 to 1.2 s. Each row adds to the previous one, so a change's own gain is the difference.
+One run each. Without a failure the longest sync took 1.1 to 1.5 s. Each row adds to the previous one, so a change's own gain is the difference, within a noise that probably exceeds the third and the last step.
 
 | Change | Burst with the failure: p50; maximum | `model_pending`, of 500 | Next burst: p50; maximum |
 |---|---|---|---|
 | Before | 5.25 s; 12.8 s | 348 | 0.57 s; 4.6 s |
-ABLATION_ROWS| A request's parts are blended in one kernel call, and joined without NumPy | 1.15 s; 7.8 s | 19 | 0.33 s; 1.9 s |
+| Stand-ins and reads of fragments run on a second event loop, the *data loop* (beside a test suite) | 3.24 s; 10.1 s | 110 | 0.62 s; 3.5 s |
+| One kernel call opens and reads the records of many segments (beside a test suite) | 2.71 s; 8.0 s | 46 | 0.53 s; 3.2 s |
+| A request's parts are blended in one kernel call, and joined without NumPy | 1.15 s; 7.8 s | 19 | 0.33 s; 1.9 s |
 | Lagging nodes neither stand in nor serve as sources. Twice the loads in progress, which this size does not use | 0.24 s; 2.4 s | 0 | 0.22 s; 1.3 s |
-FINAL_ROW
+| Uploads without a blend reach the stand-ins, and the verdict is slower (beside a test suite, with one generator) | 0.49 s; 3.6 s | Not counted | 0.37 s; 1.6 s |
+
 | Decision | Reason |
 |---|---|
 | A second event loop, and no threads with channels of their own like the holders' | The first loop accepts channels, one in about three iterations, and the failure is when they would be opened. The asynchronous code also stayed as it was |
