@@ -368,7 +368,7 @@ A rotation took 1.2 s beside an enrollment, and got the 503 that [the API](../do
 
 ## Release 0.4.0
 
-[The manual](../docs/promises.md#the-long-suite) has the six runs, of which [four failed](bugs/late-answers-in-the-release-suite.md). Before them, `2b5d53a` had no violation on three nodes in `int8`,
+[A later entry](release-check.md#release-040) has the six runs, of which [four failed](bugs/late-answers-in-the-release-suite.md). Before them, `2b5d53a` had no violation on three nodes in `int8`,
 with 181 faults and 95,444 syncs, of which 144 were late. The longest refusals of `59e7eb8` were 3.6 to 4.0 s.
 
 At `91f2205`, `move` and `restore` failed none of 690,292 and 719,931 cases. The stage `models` was not run. Of 14 upgrade scenarios from every release, including damaged clusters, 13 passed.

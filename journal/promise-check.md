@@ -194,7 +194,7 @@ The long suite covers the disks and expiry on one machine.
 ## The rebuilt system (0.2.0)
 
 The sync path, the encoding, moves, erasure and conditional reads were new, and the check was again done without
-having written them. [docs/promises.md](../docs/promises.md#separate-machines) has the load and the last results.
+having written them. [A later entry](release-check.md#release-030-on-separate-machines) has the load and the last results.
 
 ### What the recorder gained
 

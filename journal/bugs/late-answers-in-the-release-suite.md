@@ -1,6 +1,6 @@
 # Four of the release's six long runs broke time limits (open)
 
-**Found by** the long suite. [The manual](../../docs/promises.md#the-long-suite) has the figures. No run was repeated. Other tests ran beside all six, and at times the machine had under 7% idle time.
+**Found by** the long suite. [A later entry](../release-check.md#release-040) has the figures. No run was repeated. Other tests ran beside all six, and at times the machine had under 7% idle time.
 
 | Run | Violation | Evidence |
 |---|---|---|
