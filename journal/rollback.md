@@ -141,6 +141,7 @@ A backup from between a bad release and its rollback has the bad models. Its res
 
 The last 32 entries are in the ledger, each export, each record of the archive and the saved state. `resume` compares request ids, so no clock decides what the backup lacks.
 It reads the log backward, since a rollback to a point before another one undoes that one. Round ids are used again after a restore, so entries are ordered by time.
+Whether a point precedes the backup was at first also judged by time, and a second reader found that a node's slow clock then hid the rollback. Within the backup's own history the round now suffices.
 
 The repetition is an ordinary rollback, so it also refuses the good training since the first one. That is at most the age of the backup.
 A rollback whose point is after the backup is not repeated: the backup has none of its models, and a refusal would discard all training since a backup of any age.

@@ -1,5 +1,6 @@
 """A restore from a backup with models that a later rollback replaced repeats that rollback."""
 
+import sys
 import time
 import zlib
 
@@ -72,6 +73,17 @@ def test_backup_keeps_its_models_if_the_rollback_is_undone_or_skipped(cause, clu
         fleet.roll_back(to_round=later_round_id)
     restore_backup(cluster, name, tmp_path / "backup", *["--skip-rollbacks"] * (cause == "skipped"))
     assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def test_backup_from_a_slow_clock_hides_no_rollback(name, tmp_path):
+    script = "import fedkin.cli, fedkin.server.transfer.exporter as m, time, types\n"
+    script += "m.time = types.SimpleNamespace(**vars(time) | {'time': lambda: time.time() - 600})\n"
+    with LocalCluster(1, node_command=[sys.executable, "-c", script + "fedkin.cli.main()"]) as cluster:
+        fleet, round_id, _, expected = create_corrupt_backup(cluster, name, tmp_path / "backup")
+        fleet.roll_back(to_round=round_id)
+        output = restore_backup(cluster, name, tmp_path / "backup")
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+        assert "rolled back to" in output
 
 
 def create_rollback(time_ms, point_time_ms, mask=b"\xff"):

@@ -23,6 +23,9 @@ class LoggedRollback(Struct, frozen=True, forbid_unknown_fields=True):
     allows_expired: bool
     compressed_mask: bytes
     """A zlib stream of one bit for each client index, the highest bit of a byte first."""
+    history_id: Annotated[str, Meta(max_length=256)] = ""
+    kept_round_id: _Counter = 0
+    """The last round of `history_id` that it keeps."""
 
 
 RollbackLog: TypeAlias = Annotated[list[LoggedRollback], Meta(max_length=MAX_LOGGED_ROLLBACK_COUNT)]
@@ -43,10 +46,12 @@ def list_missing_rollbacks(
     return [each for each in merge_rollbacks(present, *logs) if each not in present]
 
 
-def is_point_before(rollback: LoggedRollback, round_id: int, time_s: float) -> bool:
-    """Whether a backup of that round and time can have models that `rollback` replaced.
+def is_point_before(rollback: LoggedRollback, history_id: str, round_id: int, time_s: float) -> bool:
+    """Whether a backup of that history, round and time can have models that `rollback` replaced.
 
-    A restore uses round ids again, so the round alone does not decide it.
+    A restore uses round ids again, so across histories the times must agree too.
     """
+    if history_id and rollback.history_id == history_id and rollback.kept_round_id < round_id:
+        return True
     is_earlier_round = rollback.point_round_id is None or rollback.point_round_id < round_id
     return is_earlier_round and rollback.point_time_ms <= 1000 * time_s

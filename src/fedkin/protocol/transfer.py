@@ -244,6 +244,12 @@ class ImportStatus(Struct, frozen=True):
     """Of this import, which each further request names. It is empty before release 0.4.0."""
 
 
+def get_backup_history_id(source_id: str | None) -> str:
+    """Return the history from which a restored file or continuous backup was read."""
+    history_id, marker, _ = (source_id or "").partition(ARCHIVE_SOURCE_MARKER)
+    return history_id if marker else history_id.rpartition("-")[0]
+
+
 class PhaseStatus(Struct, frozen=True):
     cluster_id: str
     phase: Phase

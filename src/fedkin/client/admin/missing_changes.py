@@ -9,7 +9,7 @@ from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, is_point_before, list_missing_rollbacks
-from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus
+from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_backup_history_id
 
 
 @dataclass
@@ -95,7 +95,8 @@ class MissingChanges:
         """The later rollbacks to a point before the backup."""
         archived = self.plan.head.rollback_log if self.plan.head else []
         missing = list_missing_rollbacks(self.status.rollback_log, archived, self.local.rollback_log)
-        return [each for each in missing if is_point_before(each, self.report.round_id, self.report.time_s)]
+        backup = get_backup_history_id(self.status.source_id), self.report.round_id, self.report.time_s
+        return [each for each in missing if is_point_before(each, *backup)]
 
     def compute_counter_floor(self, time_s: float) -> int:
         """Return a number above every version that the backup, the files or the clock's `time_s` know of."""

@@ -13,6 +13,7 @@ from fedkin.ledger.state import Federation
 from fedkin.protocol.errors import ConflictError, ExpiredError, UnavailableError
 from fedkin.protocol.replacement import RollbackRequest, RollbackTarget
 from fedkin.protocol.rollback_log import LoggedRollback, is_point_before, merge_rollbacks
+from fedkin.protocol.transfer import get_backup_history_id
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.replacement.rollbacks import RollbackService
@@ -32,11 +33,13 @@ class RollbackRepeater:
     ) -> None:
         """Raises `UnavailableError` while one is unfinished. Another call continues."""
         federation = await self._admin.read_federation(name)
+        imported = federation.lifecycle.imported
+        history_id = get_backup_history_id(imported.source_id if imported else None)
         restore_point = federation.lifecycle.restore_point or (0, 0.0)
         for rollback, indexes in assign_clients(
             federation.lifecycle.rollback_log, missing, len(federation.clients)
         ):
-            if is_point_before(rollback, *restore_point):
+            if is_point_before(rollback, history_id, *restore_point):
                 await self._wait_for_completion(name)
                 await self._start_rollback(federation, rollback, indexes, precondition)
                 await self._wait_for_completion(name)

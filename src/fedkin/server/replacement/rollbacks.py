@@ -133,6 +133,8 @@ class RollbackService:
             request.target.round_id,
             request.allows_expired,
             zlib.compress(client_mask),
+            request.history_id,
+            point.round_id,
         )
 
     async def _create_plan(
