@@ -19,7 +19,7 @@ from faults.injector import Injector, IsolatedInjector
 from faults.launcher import get_sealing_path
 from faults.next_release import read_release_offset
 from faults.noisy_federation import run_noisy_federation
-from faults.other_federations import run_other_federations
+from faults.other_federations import check_other_federations, run_other_federations
 from faults.replacements import run_replaced_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
@@ -271,7 +271,10 @@ def run_faults(
         if count := other_federation_count:
             conditions.enter_context(run_other_federations(cluster, directory, count, settings.seed))
         asyncio.run(run_traffic(injector))
-    return create_report(load_history([directory / HISTORY_NAME]), checks_timing)
+    history = load_history([directory / HISTORY_NAME])
+    report = create_report(history, checks_timing)
+    check_other_federations(directory, history.select_events(FaultEvent), checks_timing, report)
+    return report
 
 
 async def _sample_resources(cluster: LocalCluster, writer: HistoryWriter) -> None:
