@@ -76,7 +76,10 @@ class StorageUsage:
                 f"federation {federation.name!r} has {size_bytes} bytes of uploads, and another would exceed "
                 f"its max_storage_bytes, {max_bytes}: raise that, or shorten upload_retention_s"
             )
-        if 0 < (max_bytes := round(self._bytes_per_share * settings.share)) < size_bytes:
+        if (
+            0 < (max_bytes := round(self._bytes_per_share * settings.share)) < size_bytes
+            and self._is_space_low()
+        ):
             return (
                 f"the disks are nearly full, and federation {federation.name!r} has {size_bytes} bytes of "
                 f"uploads where its share allows {max_bytes}: add space, or shorten upload_retention_s"
@@ -113,16 +116,19 @@ class StorageUsage:
             self._bytes_per_share = self._compute_bytes_per_share()
             await asyncio.sleep(REFRESH_INTERVAL_S)
 
-    def _compute_bytes_per_share(self) -> float:
-        context, runtimes = self._context, self._context.registry.runtimes.values()
+    def _is_space_low(self) -> bool:
+        """Whether a quorum serves, and no quorum has much space left."""
+        context = self._context
         usages = {index: status.disk_usage for index, status in context.peers.get_serving_nodes().items()}
-        if len(runtimes) < 2 or len(usages) < (
-            quorum_size := get_quorum_size(context.state.cluster.node_count)
-        ):
-            return 0.0
+        if len(usages) < (quorum_size := get_quorum_size(context.state.cluster.node_count)):
+            return False
         own_usage = usages[context.config.node_index] = get_disk_usage(context.fragments.space)
         max_usage = NEARLY_FULL_USAGE - _PEER_USAGE_MARGIN * (own_usage >= NEARLY_FULL_USAGE)
-        if sum(usage < max_usage for usage in usages.values()) >= quorum_size:
+        return sum(usage < max_usage for usage in usages.values()) < quorum_size
+
+    def _compute_bytes_per_share(self) -> float:
+        runtimes = self._context.registry.runtimes.values()
+        if len(runtimes) < 2 or not self._is_space_low():
             return 0.0
         capacity_bytes = sum(self.get_storage_bytes(each) or 0 for each in runtimes) / NEARLY_FULL_USAGE
         return capacity_bytes / sum(each.federation.settings.share for each in runtimes)
