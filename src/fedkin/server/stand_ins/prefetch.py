@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedkin.cluster.network.peers import PeerError
 from fedkin.server.stand_ins.decoder import list_stand_ins
 from fedkin.server.stand_ins.part_cache import ENTRY_BYTES, Entry, wait_for_entries
 from fedkin.server.stand_ins.parts import Part
@@ -84,7 +85,10 @@ class Prefetcher:
             for start in range(0, len(attempt_ids), count):
                 if not self._is_slice_lost(part):
                     break
-                step += (entries := self._request_entries(part, attempt_ids[start : start + count]))
+                try:
+                    step += (entries := self._request_entries(part, attempt_ids[start : start + count]))
+                except PeerError:  # The main loop has replaced the layout of `part` since `_is_slice_lost`.
+                    break
                 step_bytes += len(entries) * part.slice_size
                 if len(step) >= count or step_bytes >= _STEP_SLICE_BYTES:
                     await wait_for_entries(previous_step)
