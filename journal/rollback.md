@@ -147,4 +147,8 @@ The repetition is an ordinary rollback, so it also refuses the good training sin
 A rollback whose point is after the backup is not repeated: the backup has none of its models, and a refusal would discard all training since a backup of any age.
 A client that has been offline from before that rollback until after the restore can then upload its replaced training once.
 
+A review found two more bugs. A mask is by client index, but `resume` enrolled the clients that the backup lacks in another order: newest first from the archive, by id from the saved state,
+and erased ones last. So it refused the training of the wrong clients among them. It now keeps the order of enrollment, which needs no new format. After restores of two branches, or with an incomplete source, those indexes can still differ.
+And a delayed `resume` could start its rollback after another one had finished, which discarded new uploads. It now checks the phase's generation after its plan.
+
 The default of `restore --replace` was weighed again, and stays. Accepted training can still be discarded by a second restore and a rollback. Refused training is gone.

@@ -3,14 +3,17 @@
 import sys
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from fedkin import ModelReplacedError
+from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.rollback_log import MAX_LOGGED_ROLLBACK_COUNT, LoggedRollback, list_missing_rollbacks
 from fedkin.server.replacement.repetition import assign_clients
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 from tests.replacement.fleet import Fleet, list_contents
 from tests.transfer.commands import run_command
 
@@ -84,6 +87,65 @@ def test_backup_from_a_slow_clock_hides_no_rollback(name, tmp_path):
         output = restore_backup(cluster, name, tmp_path / "backup")
         assert list_contents(fleet.read_models()) == list_contents(expected)
         assert "rolled back to" in output
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_repeated_rollback_selects_the_same_clients_among_those_enrolled_after_the_backup(
+    has_archive, name, tmp_path
+):
+    options = [] if has_archive else ["--trust-credentials"]
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        fleet, round_id, _, _ = create_corrupt_backup(cluster, name, tmp_path / "backup")
+        for client_id in ("erased", "replaced", "kept", "also-kept"):
+            fleet.clients.append(cluster.create_client(name, client_id))
+            fleet.models.append(fleet.clients[-1].get_model())
+        fleet.run_rounds(1)
+        fleet.roll_back(to_round=round_id, client_ids=["store-0", "replaced"])
+        cluster.admin.erase_client(name, "erased", confirm="erased")
+        restore_backup(cluster, name, tmp_path / "backup", *options)
+        for client, model in zip(fleet.clients[-2:], fleet.models[-2:], strict=True):
+            client.sync(fleet.train(model))
+        with pytest.raises(ModelReplacedError):
+            fleet.clients[-3].sync(fleet.train(fleet.models[-3]))
+
+
+DELAYED_REPETITION_SCRIPT = """
+import asyncio, pathlib, fedkin.cli
+from fedkin.server.replacement.repetition import RollbackRepeater
+directory, start_rollback = pathlib.Path({directory!r}), RollbackRepeater._start_rollback
+
+async def delay_first_rollback(*arguments):
+    if not (directory / "waiting").exists():
+        (directory / "waiting").touch()
+        while not (directory / "released").exists():
+            await asyncio.sleep(0.01)
+    await start_rollback(*arguments)
+
+RollbackRepeater._start_rollback = delay_first_rollback
+fedkin.cli.main()
+"""
+
+
+def test_delayed_resumption_rolls_back_nothing_after_another_one_has_finished(name, tmp_path):
+    node_command = [sys.executable, "-c", DELAYED_REPETITION_SCRIPT.format(directory=str(tmp_path))]
+    with LocalCluster(1, archive=tmp_path / "archive", node_command=node_command) as cluster:
+        fleet, round_id, _, _ = create_corrupt_backup(cluster, name, tmp_path / "backup")
+        fleet.roll_back(to_round=round_id)
+        run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+        status = cluster.admin.get_phase(name)
+        request = TakeOverRequest(status.generation, status.history_id)
+        with ThreadPoolExecutor(1) as executor:
+            delayed = executor.submit(cluster.admin.take_over_federation, name, request)
+            try:
+                wait_until((tmp_path / "waiting").exists, "the first resumption to wait")
+                cluster.admin.take_over_federation(name, request)
+                fleet.run_rounds(2)
+                expected = list_contents(fleet.read_models())
+            finally:
+                (tmp_path / "released").touch()
+            error = delayed.exception()
+        assert list_contents(fleet.read_models()) == expected
+        assert isinstance(error, ConflictError)
 
 
 def create_rollback(time_ms, point_time_ms, mask=b"\xff"):

@@ -1,5 +1,6 @@
 """Lets a suspended federation serve again, with the changes that it lacks."""
 
+import itertools
 import time
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
@@ -119,15 +120,10 @@ class Resumption:
             for client_id, state in missing.local_states.items()
         }
         erased_ids = states.keys() & set(missing.erased_ids)
-        other_ids = sorted(states.keys() - erased_ids)
-        groups = [
-            other_ids[start : start + MAX_CREDENTIAL_COUNT]
-            for start in range(0, len(other_ids), MAX_CREDENTIAL_COUNT)
-        ]
-        for group in [*groups, *([client_id] for client_id in sorted(erased_ids))]:
-            self.admin.repeat_changes(
-                self.name, missing.status, {client_id: states[client_id] for client_id in group}
-            )
+        # The order of enrollment gives the client indexes of a logged rollback's mask.
+        for is_erased, items in itertools.groupby(states.items(), key=lambda item: item[0] in erased_ids):
+            while batch := dict(itertools.islice(items, 1 if is_erased else MAX_CREDENTIAL_COUNT)):
+                self.admin.repeat_changes(self.name, missing.status, batch)
 
     def _continue_serving(self, status: PhaseStatus) -> None:
         """Accept the repetition of a finished resumption, and end the pause of a move."""

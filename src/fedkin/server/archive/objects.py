@@ -38,6 +38,7 @@ class ChainContent:
     head: ControlRecord | None = None
     """The last readable record."""
     credentials: dict[str, ArchivedCredential] = field(default_factory=dict)
+    """In the order of enrollment, which gives the client indexes of a logged rollback's mask."""
     defect: str = ""
     """Why `credentials` may lack a change."""
 
@@ -121,9 +122,12 @@ class ArchiveObjects:
             content.defect = "its owner had not archived every client yet"
         elif len(indexes) != head.index - head.base_index:
             content.defect = f"records between {head.base_index} and {head.index} are missing"
+        # A client keeps the credential of its last record, and the index of its first one.
+        credentials = dict(reversed(head.credentials.items()))
         async for record in self._read_records(name, origin_id, indexes[::-1], content):
-            for client_id, credential in record.credentials.items():
-                content.credentials.setdefault(client_id, credential)
+            for client_id, credential in reversed(record.credentials.items()):
+                credentials[client_id] = credentials.pop(client_id, credential)
+        content.credentials = dict(reversed(credentials.items()))
         return content
 
     async def find_archived_overrides(

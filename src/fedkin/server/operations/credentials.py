@@ -1,6 +1,7 @@
 """An administrator's operations on clients: enrollment, revocation and erasure. Each one can be retried."""
 
 import asyncio
+import itertools
 import re
 from collections.abc import Iterable, Mapping
 
@@ -137,6 +138,7 @@ class CredentialService:
         """Apply those of `states` that are later than a suspended federation's. Return as `erase_client`.
 
         They keep their times, so an interruption changes no result, and logs can be applied in any order.
+        Missing clients get their indexes in the order of `states`.
         """
         federation = await self._admin.read_federation(name)
         precondition.check_history(self._context, federation)
@@ -145,7 +147,7 @@ class CredentialService:
             raise ConflictError(f"federation {name!r} is {lifecycle.phase}, expected suspended")
         history = lifecycle.history_key
         overriding_ids = set(lifecycle.overriding_client_ids).difference(archived_override_ids)
-        changes, erasures = [], []
+        steps: list[tuple[CredentialChange, int]] = []  # Each has the time of its erasure, or 0.
         for client_id, state in states.items():
             _validate_credential(client_id, state.token_hash)
             client = federation.clients.get(client_id)
@@ -153,14 +155,18 @@ class CredentialService:
             latest = current.add_logged_state(state, client_id in overriding_ids)
             change = CredentialChange(client_id, current.generation, latest.token_hash, latest.time_ms)
             if latest.erased_time_ms > current.erased_time_ms:
-                erasures.append((change, latest.erased_time_ms))
+                steps.append((change, latest.erased_time_ms))
             # A revoked client that the backup lacks is added too, or an enrollment would readmit its file.
             elif not client or (latest.token_hash, latest.time_ms) != (current.token_hash, current.time_ms):
-                changes.append(change)
+                steps.append((change, 0))
         with report_partial_change():
-            await self._commit_credentials(federation, history, changes)
-            for change, time_ms in erasures:
-                await self._repeat_erasure(federation, history, change, time_ms)
+            for time_ms, group in itertools.groupby(steps, key=lambda step: step[1]):
+                changes = [change for change, _ in group]
+                if time_ms:
+                    for change in changes:
+                        await self._repeat_erasure(federation, history, change, time_ms)
+                else:
+                    await self._commit_credentials(federation, history, changes)
             if partitions := plan_repetition(federation, states):
                 await self._admin.commit_record(*(replace(each, history=history) for each in partitions))
         return self.list_dependent_ids(name)

@@ -84,6 +84,12 @@ class RollbackService:
                 raise ConflictError(f"another rollback of federation {name!r} is not finished")
             history = federation.lifecycle.history_key
             plan, point, (sources, uploads) = await self._create_plan(federation, request.target)
+            if is_repeated:  # After a concurrent resumption, `sources` can have clients with new uploads.
+                check_generation(
+                    f"the phase of federation {name!r}",
+                    federation.lifecycle.generation,
+                    precondition.generation,
+                )
             mask = np.zeros(len(federation.clients), bool)
             mask[[source.client.index for source in sources]] = True
             client_mask = np.packbits(mask).tobytes()
