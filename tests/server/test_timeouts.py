@@ -46,6 +46,11 @@ ORDERS = {
         "UPLOAD_TIMEOUT_S",
     ),
     "a commit outlasts a failed node": (["FAILURE_TIMEOUT_S", "COMMIT_TIMEOUT_S"], "UPLOAD_TIMEOUT_S"),
+    "a late node redirects reads before it postpones checkpoints": (
+        ["MAX_READ_LATENESS_S"],
+        "MAX_NORMAL_LAG_S",
+    ),
+    "a lagging node postpones checkpoints before its barriers fail": (["MAX_NORMAL_LAG_S"], "READ_TIMEOUT_S"),
     "a retry has time for its barrier": (["READ_TIMEOUT_S"], "UPLOAD_TIMEOUT_S"),
     "an admitted upload has time for a round": (
         ["MAX_QUEUE_DELAY_S", "FAILURE_TIMEOUT_S"],

@@ -284,7 +284,7 @@ class FragmentCopier:
                 each for built in results for each in itertools.compress(built.uploads, built.sizes.tolist())
             ]:
                 await asyncio.to_thread(self._write_fragments, stored, results)
-                self._caches.unwarmed_names |= {upload.federation for upload in stored}
+                self._caches.unwarmed_names.update(upload.federation for upload in stored)
             _REPAIRS.inc(len(stored))
             self._forget_lost(stored_ids := {upload.upload_id for upload in stored}, uploads)
             failed_ids -= stored_ids
