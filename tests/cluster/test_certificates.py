@@ -76,6 +76,17 @@ def test_expired_certificates_are_renewed_with_a_rolling_restart(monkeypatch):
         assert cluster.create_client("demand", "a").sync(parameters).version == 1
 
 
+def test_running_nodes_reload_their_certificates_also_after_the_expiry(monkeypatch):
+    with closing(create_cluster(monkeypatch, 3, timedelta(days=-1))) as cluster:
+        for index in range(3):
+            cluster.start_node(index, wait=False)
+        for path in map(cluster.get_log_path, range(3)):
+            wait_until(lambda path=path: "http_listening" in path.read_text(), "the node has started", 120)
+        ClusterDirectory(cluster.directory).renew_certificates()
+        wait_until(lambda: all(map(cluster.is_node_ready, range(3))), "all nodes are ready", 120)
+        assert all(read_remaining_days(cluster, index) > 700 for index in range(3))
+
+
 def test_node_whose_certificate_expires_is_no_longer_ready():
     program = """
 import datetime, sys

@@ -15,11 +15,12 @@ from fedkin.cli.cluster_status import show_status
 from fedkin.cli.options.addresses import DEFAULT_PORT, parse_address
 from fedkin.cli.options.admin import print_table
 from fedkin.cli.options.cluster_directory import cluster_directory_option
-from fedkin.cli.options.parameter_types import DIRECTORY_PATH
+from fedkin.cli.options.parameter_types import DIRECTORY_PATH, FILE_PATH
 from fedkin.client.admin.local_files import copy_local_files
 from fedkin.cluster.config import is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.local.nodes import LocalNodes
+from fedkin.cluster.network.tls import read_authority
 from fedkin.cluster.provision import ClusterDirectory
 from fedkin.object_store import normalize_store_url
 from fedkin.protocol.messages import MAX_NODE_COUNT
@@ -71,6 +72,13 @@ command.add_command(resize_cluster)
     type=DIRECTORY_PATH,
     help="The directory of a lost cluster. Its CA, which the clients trust, and its archive are kept.",
 )
+@click.option(
+    "--ca-file",
+    "ca_path",
+    type=FILE_PATH,
+    help="Your own CA's PEM certificate, followed by its issuers up to the root.  [default: a new CA]",
+)
+@click.option("--ca-key-file", "ca_key_path", type=FILE_PATH, help="That CA's unencrypted RSA or ECDSA key.")
 def initialize_cluster(
     addresses: tuple[str, ...],
     directory: Path,
@@ -81,6 +89,8 @@ def initialize_cluster(
     force_tls: bool,
     archive_url: str | None,
     old_directory: Path | None,
+    ca_path: Path | None,
+    ca_key_path: Path | None,
 ) -> None:
     """Write the configuration, certificates and secrets of a new cluster.
 
@@ -88,6 +98,10 @@ def initialize_cluster(
     next three ports for its peers. With a ZONE for every node, the cluster tolerates the loss of any zone, so
     each zone must be a minority of the nodes.
     """
+    if (ca_path is None) != (ca_key_path is None):
+        raise click.UsageError("--ca-file and --ca-key-file require each other")
+    if ca_path and old_directory:
+        raise click.UsageError("--ca-file and --replaces exclude each other")
     members = [parse_address(address) for address in addresses]
     hosts = [*(member.host for member in members), *filter(None, [listen_host])]
     tls = force_tls or bool(extra_names) or not all(map(is_loopback, hosts))
@@ -100,6 +114,8 @@ def initialize_cluster(
     files = ClusterDirectory(directory)
     old_files = old_directory and ClusterDirectory(old_directory)
     authority = old_files.load_authority() if old_files and old_files.load_configs()[0].tls else None
+    if ca_path and ca_key_path:
+        authority = read_authority(ca_path, ca_key_path)
     tls |= authority is not None
     if archive_url is not None:
         archive_url = normalize_store_url(archive_url)
@@ -153,7 +169,7 @@ def bootstrap_node(config_path: Path) -> None:
 def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
     """Give every node a new key and certificate from the same CA. Clients need no change."""
     ClusterDirectory(directory).renew_certificates(extra_names)
-    click.echo("Renewed. Copy every node's .pem files to its host, then restart one node at a time.")
+    click.echo("Renewed. Copy every node's .pem files to its host. Running nodes reload them.")
 
 
 @command.command("move")

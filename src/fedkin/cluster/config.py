@@ -60,7 +60,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     archive_interval_s: Annotated[float, msgspec.Meta(ge=0.1, le=60)] = 2.0
     """Time between two writes of the cluster's progress to the archive. A take-over waits for three."""
     cache_bytes: PositiveBytes | None = None
-    """Limit of the slices that the node keeps in memory. The default is half of the machine's memory."""
+    """Limit of the slices that the node keeps in memory. The default is half of the machine's memory, or of
+    the cgroup's limit if that is lower."""
     max_stale_read_s: Annotated[float, msgspec.Meta(ge=0)] = 60.0
     """Time without a quorum after which the node serves no stale model. It may have missed a revocation."""
     disk_reserve_bytes: Annotated[int, msgspec.Meta(ge=0, le=_MAX_BYTES)] = 2**30

@@ -97,6 +97,10 @@ class ClusterDirectory:
             **_get_endpoint_fields(configs[0]),
             "admin_token": admin_token,
         }
+        # Without this name, etcd would accept every certificate that an existing CA has issued.
+        cluster_names = (
+            [get_cluster_host_name(configs[0])] if authority or configs[0].replaces_cluster else []
+        )
         if has_certificates:
             authority = authority or create_authority(cluster_id)
             admin_fields |= {"ca_certificate": authority.certificate} if tls else {}
@@ -104,7 +108,6 @@ class ClusterDirectory:
         for config in configs:
             self._write_config(config)
             if has_certificates:
-                cluster_names = [get_cluster_host_name(config)] if config.replaces_cluster else []
                 self._write_certificate(config, [*extra_names, *cluster_names])
         _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
 

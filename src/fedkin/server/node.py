@@ -156,7 +156,7 @@ class Node:
         self._resize = ResizeDriver(context, self.logs, self.conversion, self._catch_up)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
-        self._expiry_times = read_expiry_times(config).values()
+        self.expiry_times = read_expiry_times(config)
         self._ready_tick_count = 0
         self._slow_nodes: list[int] = []
         self.queue_delay_s = 0.0
@@ -438,7 +438,7 @@ class Node:
             archive_error=self.archive.error,
             backup_error=self.archive.backup_error,
             has_expired_certificate=any(
-                expiry_time <= datetime.now(UTC) for expiry_time in self._expiry_times
+                expiry_time <= datetime.now(UTC) for expiry_time in self.expiry_times.values()
             ),
         )
 

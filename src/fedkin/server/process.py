@@ -94,7 +94,7 @@ async def _serve_node(config: NodeConfig) -> None:
             node.run(),
             run_backups(node),
             limit_gc_pauses(),
-            monitor_certificates(config),
+            monitor_certificates(node.expiry_times),
         )
         background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
         removal = tasks.create_task(node.logs.wait_until_unneeded())

@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import itertools
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -11,8 +12,9 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedkin.cluster.config import NodeConfig, TlsFiles
@@ -26,11 +28,12 @@ EXPIRY_INTERVAL = timedelta(days=7)
 _CLOCK_SKEW_MARGIN = timedelta(days=2)
 
 ContextT = TypeVar("ContextT")
+_PrivateKey = ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
 
 
 @dataclass(frozen=True, repr=False)
 class KeyPair:
-    """A certificate and its ECDSA P-256 private key, both as PEM text."""
+    """A certificate, followed by its issuers if any, and its private key, both as PEM text."""
 
     certificate: str
     key: str
@@ -40,20 +43,15 @@ def create_authority(cluster_id: str, key: ec.EllipticCurvePrivateKey | None = N
     key = key or ec.generate_private_key(ec.SECP256R1())
     name = _create_name(f"fedkin CA {cluster_id}")
     builder = _create_builder(name, name, key, CA_VALIDITY, is_authority=True)
-    return _encode_key_pair(builder.sign(key, hashes.SHA256()), key)
+    return _encode_key_pair([builder.sign(key, hashes.SHA256())], key)
 
 
 def issue_certificate(
     authority: KeyPair, node_index: int, host_names: Sequence[str], validity: timedelta | None = None
 ) -> KeyPair:
     """Issue a node's certificate, which it presents both as a server and as a client of its peers."""
-    issuer = x509.load_pem_x509_certificate(authority.certificate.encode())
-    issuer_key = serialization.load_pem_private_key(authority.key.encode(), password=None)
-    if (
-        not isinstance(issuer_key, ec.EllipticCurvePrivateKey)
-        or issuer_key.public_key() != issuer.public_key()
-    ):
-        raise ConfigurationError("the CA key does not belong to the CA certificate")
+    chain, issuer_key = _parse_authority(authority)
+    issuer = chain[0]
     key = ec.generate_private_key(ec.SECP256R1())
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     alternative_names = [_create_alternative_name(host) for host in dict.fromkeys(host_names)]
@@ -63,9 +61,56 @@ def issue_certificate(
         _create_builder(name, issuer.subject, key, validity, is_authority=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
         .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
-        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()), False)
+        .add_extension(x509.AuthorityKeyIdentifier(_get_key_identifier(issuer), None, None), False)
     )
-    return _encode_key_pair(builder.sign(issuer_key, hashes.SHA256()), key)
+    return _encode_key_pair([builder.sign(issuer_key, hashes.SHA256()), *chain[:-1]], key)
+
+
+def read_authority(certificate_path: Path, key_path: Path) -> KeyPair:
+    """Read an existing CA. Other blocks in the certificate file, such as a private key, are dropped."""
+    try:
+        authority = KeyPair(certificate_path.read_text(), key_path.read_text())
+    except (OSError, UnicodeDecodeError) as error:
+        raise ConfigurationError(f"cannot read {certificate_path} and {key_path} as PEM: {error}") from error
+    chain, key = _parse_authority(authority)
+    for certificate, issuer in itertools.pairwise([*chain, chain[-1]]):
+        description = f"{certificate.subject.rfc4514_string()!r} in {certificate_path}"
+        values = [extension.value for extension in certificate.extensions]
+        if not any(isinstance(value, x509.BasicConstraints) and value.ca for value in values) or any(
+            isinstance(value, x509.KeyUsage) and not value.key_cert_sign for value in values
+        ):
+            raise ConfigurationError(f"{description} is not a CA certificate")
+        if (expiry_time := certificate.not_valid_after_utc) <= datetime.now(UTC):
+            raise ConfigurationError(f"{description} expired on {expiry_time:%Y-%m-%d}")
+        try:
+            certificate.verify_directly_issued_by(issuer)
+        except (ValueError, TypeError, InvalidSignature) as error:
+            raise ConfigurationError(
+                f"{description} must be followed by its issuer, up to the self-signed root"
+            ) from error
+    return _encode_key_pair(chain, key)
+
+
+def _parse_authority(authority: KeyPair) -> tuple[list[x509.Certificate], _PrivateKey]:
+    try:
+        chain = x509.load_pem_x509_certificates(authority.certificate.encode())
+        key = serialization.load_pem_private_key(authority.key.encode(), password=None)
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise ConfigurationError(
+            f"a CA needs a PEM certificate and an unencrypted PEM key: {error}"
+        ) from error
+    if not isinstance(key, _PrivateKey):
+        raise ConfigurationError("the CA key must be an RSA or ECDSA key")
+    if key.public_key() != chain[0].public_key():
+        raise ConfigurationError("the CA key does not belong to the CA certificate")
+    return chain, key
+
+
+def _get_key_identifier(certificate: x509.Certificate) -> bytes:
+    try:
+        return certificate.extensions.get_extension_for_class(x509.SubjectKeyIdentifier).value.digest
+    except x509.ExtensionNotFound:
+        return x509.SubjectKeyIdentifier.from_public_key(certificate.public_key()).digest
 
 
 def get_host_names(certificate: str) -> list[str]:
@@ -75,13 +120,16 @@ def get_host_names(certificate: str) -> list[str]:
 
 
 def get_cluster_host_name(config: NodeConfig) -> str:
-    """Return the name that tells a cluster's certificates from those of the cluster whose CA it took over."""
+    """Return the name that tells a cluster's certificates from all others of the same CA."""
     return f"cluster-{config.cluster_id}.invalid"
 
 
 def read_expiry_time(path: str) -> datetime:
+    """Return the earliest expiry time of the certificates in `path`."""
     try:
-        return x509.load_pem_x509_certificate(Path(path).read_bytes()).not_valid_after_utc
+        return min(
+            each.not_valid_after_utc for each in x509.load_pem_x509_certificates(Path(path).read_bytes())
+        )
     except (OSError, ValueError) as error:
         raise ConfigurationError(f"cannot load the certificate {path}: {error}") from error
 
@@ -191,14 +239,13 @@ def _create_builder(
     )
 
 
-def _encode_key_pair(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> KeyPair:
+def _encode_key_pair(chain: Sequence[x509.Certificate], key: _PrivateKey) -> KeyPair:
     encoding = serialization.Encoding.PEM
     key_bytes = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    return KeyPair(certificate.public_bytes(encoding).decode(), key_bytes.decode())
+    return KeyPair("".join(each.public_bytes(encoding).decode() for each in chain), key_bytes.decode())
 
 
 def read_expiry_times(config: NodeConfig) -> dict[str, datetime]:
-    """Call it once, because clients see the old certificate until the node restarts."""
     if (files := config.certificate_files) is None:
         return {}
     return {"node": read_expiry_time(files.certificate_file), "ca": read_expiry_time(files.ca_file)}

@@ -28,6 +28,7 @@ from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.cache import SliceCache
 from fedkin.server.holder.codec import FragmentCodec, get_slice_size
 from fedkin.server.holder.frames import MAX_ROUND_ROWS, Uploads
+from fedkin.server.holder.memory_limit import read_memory_limit
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -54,7 +55,7 @@ class SliceFormat(NamedTuple):
 
 class SliceCaches:
     def __init__(self, context: NodeContext) -> None:
-        memory_bytes = psutil.virtual_memory().total
+        memory_bytes = read_memory_limit()
         self.max_bytes = min(context.config.cache_bytes or memory_bytes // 2, memory_bytes)
         if (address_limit := resource.getrlimit(resource.RLIMIT_AS)[0]) != resource.RLIM_INFINITY:
             # Threads and requests need address space too.

@@ -69,6 +69,10 @@ class IoThread(asyncio.Protocol):
                 channel.shutdown(socket.SHUT_RDWR)
                 self._transport.abort()
 
+    def replace_context(self, context: HttpsContext) -> None:
+        """Use `context` for new connections. The caller keeps the previous one, which may be in use."""
+        self.status["context"] = context.pointer
+
     def data_received(self, data: bytes) -> None:
         for index, size_bytes in struct.iter_unpack("ii", data):
             if not (waiter := self._waiters.pop(index, None)):

@@ -4,19 +4,22 @@ import asyncio
 import os
 import resource
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.network.libssl import HttpsContext
 from fedkin.cluster.network.sockets import create_listener
+from fedkin.cluster.network.tls import ContextLoader, read_expiry_times
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.http.application import Application
+from fedkin.server.http.io_thread import IoThread
 from fedkin.server.node import Node
 
 MAX_CONNECTION_COUNT = 8192
 MAX_TLS_THREAD_COUNT = 4
+_RELOAD_INTERVAL_S = 1.0
 
 _logger = structlog.get_logger()
 
@@ -32,16 +35,22 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     threads_by_port = [(config.member.http_port, application.threads)]
     if config.monitoring_port:
         threads_by_port.append((config.monitoring_port, [application.monitoring_thread]))
+    loader = ContextLoader(config.tls, HttpsContext) if config.tls else None
+    context = loader.get_context() if loader else None
+    contexts = [context] if context else []
     with ExitStack() as stack:
-        listeners = [(*_create_listener(config, port, stack), threads) for port, threads in threads_by_port]
+        listeners = [(_create_listener(config, port, stack), threads) for port, threads in threads_by_port]
         endpoint = config.get_endpoint(config.node_index)
         _logger.info("http_listening", endpoint=endpoint, thread_count=thread_count)
         async with asyncio.TaskGroup() as tasks:
             runs = [
                 thread.run(listener, context, config.client_timeout_s)
-                for listener, context, threads in listeners
+                for listener, threads in listeners
                 for thread in threads
             ]
+            if loader:
+                all_threads = [thread for _, threads in listeners for thread in threads]
+                runs.append(_reload_certificates(node, loader, contexts, all_threads))
             running = [tasks.create_task(run) for run in (*runs, application.run())]
             await stop_event.wait()
             node.is_stopping = True
@@ -54,12 +63,25 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     _logger.info("http_stopped", unfinished_request_count=application.admission.request_count)
 
 
-def _create_listener(
-    config: NodeConfig, port: int, stack: ExitStack
-) -> tuple[socket.socket, HttpsContext | None]:
+async def _reload_certificates(
+    node: Node, loader: ContextLoader[HttpsContext], contexts: list[HttpsContext], threads: list[IoThread]
+) -> None:
+    """`contexts` keeps one entry for each renewal, since a thread may have just read an older pointer."""
+    while True:
+        await asyncio.sleep(_RELOAD_INTERVAL_S)
+        if (context := await asyncio.to_thread(loader.get_context)) is contexts[-1]:
+            continue
+        with suppress(ConfigurationError):  # A file is being replaced again, and the next iteration retries.
+            node.expiry_times.update(await asyncio.to_thread(read_expiry_times, node.config))
+            contexts.append(context)
+            for thread in threads:
+                thread.replace_context(context)
+            _logger.info("certificate_reloaded", expiry_time=node.expiry_times["node"].isoformat())
+
+
+def _create_listener(config: NodeConfig, port: int, stack: ExitStack) -> socket.socket:
     host = config.bind_host
     try:
-        context = HttpsContext(config.tls) if config.tls else None
         listener = stack.enter_context(create_listener(host, port))
     except OSError as error:
         raise ConfigurationError(f"cannot listen for HTTP on {host}:{port}: {error}") from error
@@ -70,4 +92,4 @@ def _create_listener(
         listener.setsockopt(socket.IPPROTO_TCP, option, max(1, round(config.client_timeout_s / 3)))
     # A connection stays in the kernel until its first bytes arrive, which saves a wake-up for each one.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
-    return listener, context
+    return listener
