@@ -10,6 +10,7 @@ from msgspec import UNSET
 
 from fedkin.cli import archive
 from fedkin.cli.cluster_finalize import finalize_upgrade
+from fedkin.cli.cluster_kubernetes import export_to_kubernetes
 from fedkin.cli.cluster_resize import resize_cluster
 from fedkin.cli.cluster_status import show_status
 from fedkin.cli.options.addresses import DEFAULT_PORT, parse_address
@@ -19,6 +20,7 @@ from fedkin.cli.options.parameter_types import DIRECTORY_PATH, FILE_PATH
 from fedkin.client.admin.local_files import copy_local_files
 from fedkin.cluster.config import is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
+from fedkin.cluster.founders import bootstrap_if_founder
 from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.network.tls import read_authority
 from fedkin.cluster.provision import ClusterDirectory
@@ -45,6 +47,7 @@ command.add_command(archive.command)
 command.add_command(show_status)
 command.add_command(finalize_upgrade)
 command.add_command(resize_cluster)
+command.add_command(export_to_kubernetes)
 
 
 @command.command("init")
@@ -152,14 +155,27 @@ def initialize_cluster(
 @click.option(
     "--config", "config_path", required=True, type=click.Path(path_type=Path), help="The node's node.toml."
 )
-def bootstrap_node(config_path: Path) -> None:
+@click.option(
+    "--founders-file",
+    "founders_path",
+    type=FILE_PATH,
+    help="For the Helm chart, and safe before every start. On an empty directory, print a random id, wait "
+    "until this file has ids, and prepare the directory only if that id is among them.",
+)
+def bootstrap_node(config_path: Path, founders_path: Path | None) -> None:
     """Prepare a node's empty data directory for the first start of a new cluster.
 
     Run it once on each machine. Never put it in a start script: a node that lost its disk must start without
     it, and then recovers from the other nodes.
     """
     config = load_config(config_path)
-    write_bootstrap_marker(config)
+    if founders_path is None:
+        write_bootstrap_marker(config)
+    else:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)  # Process 1 has no default action.
+        if not bootstrap_if_founder(config, founders_path, click.echo):
+            click.echo(f"Node {config.node_index} starts from its own data or recovers from the other nodes.")
+            return
     click.echo(f"Prepared {config.data_path} for node {config.node_index} of a new cluster.")
 
 

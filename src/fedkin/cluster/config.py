@@ -23,6 +23,10 @@ PositiveBytes = Annotated[int, msgspec.Meta(ge=1, le=_MAX_BYTES)]
 ETCD_TLS_FILE_NAME = "etcd-tls.toml"
 """Holds `etcd_tls` beside a file of format 1, which so stays readable for the release that wrote it."""
 
+SECRETS_FILE_NAME = "secrets.toml"
+"""Supplies the `SECRET_FIELD_NAMES` if the node.toml beside it has none of them."""
+SECRET_FIELD_NAMES = ("admin_token_hash", "peer_secret")
+
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ca_file: Text
@@ -177,6 +181,9 @@ def read_config_file(path: Path) -> NodeConfig:
     """Read a node's configuration as it is stored, with relative paths."""
     try:
         fields = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        secrets_path = path.with_name(SECRETS_FILE_NAME)
+        if fields.keys().isdisjoint(SECRET_FIELD_NAMES) and secrets_path.exists():
+            fields = msgspec.toml.decode(secrets_path.read_text("utf-8-sig")) | fields
         if fields.get("format_version") == 1:
             fields.pop("worker_count", None)  # Release 0.1.0 wrote it for local clusters.
             if (etcd_tls_path := path.with_name(ETCD_TLS_FILE_NAME)).exists():

@@ -109,7 +109,7 @@ class ClusterDirectory:
             self._write_config(config)
             if has_certificates:
                 self._write_certificate(config, [*extra_names, *cluster_names])
-        _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
+        write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
 
     def update_settings(self, node_settings: Mapping[str, Any]) -> None:
         """Change `NodeConfig` fields in every node's file."""
@@ -217,7 +217,7 @@ class ClusterDirectory:
 
     def _write_new_node(self, config: NodeConfig, path: Path) -> None:
         self._write_node_certificate(config, path)
-        _write_secret(path, msgspec.toml.encode(config))
+        write_secret(path, msgspec.toml.encode(config))
 
     def _write_node_certificate(self, config: NodeConfig, path: Path) -> None:
         """It has the extra names of node 0."""
@@ -230,20 +230,20 @@ class ClusterDirectory:
         admin_fields = self.load_admin_file()
         admin_fields.pop("node_endpoints", None)
         admin_fields |= _get_endpoint_fields(config)
-        _write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
+        write_secret(self.admin_path, msgspec.toml.encode(admin_fields))
 
     def _write_authority(self, authority: KeyPair) -> None:
-        _write_secret(self.path / "ca-key.pem", authority.key.encode())
-        _write_secret(self.path / "ca.pem", authority.certificate.encode())
+        write_secret(self.path / "ca-key.pem", authority.key.encode())
+        write_secret(self.path / "ca.pem", authority.certificate.encode())
 
     def _write_config(self, config: NodeConfig) -> None:
         path = self.get_config_path(config.node_index)
         if config.format_version == 1 and config.etcd_tls:
-            _write_secret(path.with_name(ETCD_TLS_FILE_NAME), msgspec.toml.encode(config.etcd_tls))
+            write_secret(path.with_name(ETCD_TLS_FILE_NAME), msgspec.toml.encode(config.etcd_tls))
             config = msgspec.structs.replace(config, etcd_tls=None)
         else:
             path.with_name(ETCD_TLS_FILE_NAME).unlink(missing_ok=True)
-        _write_secret(path, msgspec.toml.encode(config))
+        write_secret(path, msgspec.toml.encode(config))
 
     def _get_host_names(self, config: NodeConfig) -> list[str]:
         if config.certificate_files is None:
@@ -260,7 +260,7 @@ class ClusterDirectory:
         directory = directory or self.get_config_path(config.node_index).parent
         contents = (authority.certificate, key_pair.certificate, key_pair.key)
         for name, content in zip(_TLS_FILES.values(), contents, strict=True):
-            _write_secret(directory / name, content.encode())
+            write_secret(directory / name, content.encode())
 
 
 def _validate_names(extra_names: Sequence[str]) -> None:
@@ -299,7 +299,7 @@ def _read_toml(path: Path) -> dict[str, Any]:
         raise ConfigurationError(f"cannot parse {path}: {error}") from error
 
 
-def _write_secret(path: Path, content: bytes) -> None:
+def write_secret(path: Path, content: bytes) -> None:
     try:
         create_directory(path.parent, 0o700)
         write_atomically(path, content, mode=0o600)

@@ -104,6 +104,10 @@ def lock_data_directory(config: NodeConfig) -> None:
         raise ConfigurationError(f"data_directory {config.data_path} is not writable by user {os.geteuid()}")
 
 
+def list_data_names(config: NodeConfig) -> list[str]:
+    return sorted(path.name for path in config.data_path.iterdir() if path.name != "lost+found")
+
+
 def write_bootstrap_marker(config: NodeConfig) -> None:
     """Permit the node to found the cluster, once."""
     if config.generation:
@@ -112,7 +116,7 @@ def write_bootstrap_marker(config: NodeConfig) -> None:
         )
     try:
         create_directory(config.data_path, 0o700)
-        if names := sorted(path.name for path in config.data_path.iterdir() if path.name != "lost+found"):
+        if names := list_data_names(config):
             raise ConfigurationError(
                 f"data_directory {config.data_path} is not empty (it holds {names[0]!r}): "
                 "only a node of a new cluster is bootstrapped. If the cluster has never had a quorum, "
