@@ -52,6 +52,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Failure detection and the tail](failure-detection.md) | |
 | [Zones](zones.md) | |
 | [Resizing by sealed logs](resize.md) | |
+| [Kubernetes](kubernetes.md) | |
 | [Rolling upgrades](rolling-upgrades.md) | |
 | [Removing deleted bytes from a node's files](erasure.md) | |
 
