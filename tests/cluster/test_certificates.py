@@ -1,7 +1,9 @@
 """The lifetime of certificates, the warnings before its end, and renewal after it."""
 
 import itertools
+import os
 import re
+import signal
 import ssl
 import sys
 import urllib.request
@@ -106,3 +108,19 @@ main()
             lambda: cluster.admin.get_cluster_status().nodes[0].state == "certificate_expired", "it shows", 15
         )
         wait_until(lambda: not cluster.is_node_ready(0), "the probe fails", 15)
+
+
+def test_node_survives_a_restart_of_etcd_while_its_certificate_is_being_copied():
+    with LocalCluster(3, tls=True) as cluster:
+        path = Path(cluster.configs[0].tls.certificate_file)
+        content = path.read_bytes()
+        path.write_bytes(content[:100])
+        os.kill(cluster.get_etcd_pid(0), signal.SIGKILL)
+        wait_until(
+            lambda: "etcd_supervision_failed" in cluster.get_log_tail(0) or not cluster.is_node_running(0),
+            "the start of etcd fails",
+            120,
+        )
+        assert cluster.is_node_running(0)
+        path.write_bytes(content)
+        wait_until(lambda: cluster.get_etcd_pid(0) and cluster.is_node_ready(0), "node 0 is ready", 120)

@@ -47,7 +47,7 @@ def record_founders(files: ClusterDirectory, log_text: str) -> bool:
     try:
         if (files.path / "founders").exists():
             return False
-        founder_ids = []
+        founder_ids: list[str] = []
         for config in files.load_configs():
             pattern = rf"founder-{re.escape(config.cluster_id)}-{config.node_index}-[0-9a-f]{{32}}"
             if len(matches := set(re.findall(pattern, log_text))) != 1:

@@ -24,7 +24,8 @@ def export_cluster(files: ClusterDirectory) -> Path:
     release, namespace = _parse_release(configs[0])
     http_port, url = configs[0].member.http_port, urlsplit(configs[0].public_endpoint or "")
     monitoring_port = configs[0].monitoring_port or http_port + 4
-    settings, contents = [], {}
+    settings = []
+    contents: dict[str, str] = {}
     for config in configs:
         path = files.get_config_path(config.node_index)
         fields = msgspec.to_builtins(read_config_file(path))

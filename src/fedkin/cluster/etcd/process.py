@@ -176,7 +176,11 @@ async def start_etcd(
             flags[f"{prefix}trusted-ca-file"] = files.ca_file
             flags[f"{prefix}client-cert-auth"] = "true"
         cluster_name = get_cluster_host_name(config)
-        if cluster_name in get_host_names(Path(files.certificate_file).read_text()):
+        try:
+            host_names = get_host_names(Path(files.certificate_file).read_text())
+        except ValueError as error:  # The file may be partly copied, so the supervisor tries again.
+            raise OSError(f"cannot parse the certificate {files.certificate_file}: {error}") from error
+        if cluster_name in host_names:
             flags["client-cert-allowed-hostname"] = flags["peer-cert-allowed-hostname"] = cluster_name
         # A node's source address may differ from its host.
         # etcd 3.6 renamed this flag, and 3.7 removed the old name.
