@@ -25,7 +25,7 @@ def export_cluster(files: ClusterDirectory) -> Path:
     http_port, url = configs[0].member.http_port, urlsplit(configs[0].public_endpoint or "")
     monitoring_port = configs[0].monitoring_port or http_port + 4
     settings = []
-    contents: dict[str, str] = {}
+    contents: dict[str, bytes] = {}
     for config in configs:
         path = files.get_config_path(config.node_index)
         fields = msgspec.to_builtins(read_config_file(path))
