@@ -48,3 +48,11 @@ of 80. The tests never showed it, because tests/conftest.py limits OpenBLAS to o
 are many small matrix products, and OpenBLAS's threads spin while they wait for one that the kernel has descheduled.
 Scoring 20 stores took 15 to 21 s and 161 to 202 s of CPU with the default threads, and 0.4 to 0.6 s and 0.14 to 0.25 s with
 one. Limiting XLA's threads too changed little. Every `fedkin` command now defaults to one BLAS thread.
+
+## Parallel baselines
+
+The demo took 103 s with compiled kernels, at 134% of a core: the baselines followed the cluster run in the same process. They do not depend
+on it, so local-only and FedAvg now run in two worker processes meanwhile. That alone gave 58 s, with the same errors for the baselines. Both runs
+had ten cores of a busy machine. JAX also compiles the training while the nodes start, which is 2.8 s of CPU and was not timed by itself.
+
+I guessed that the first round recompiled for each store. It does not: its 256 steps for each store cost 10 s of CPU, against 0.5 s for a later round, and stay.

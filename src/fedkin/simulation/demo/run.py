@@ -1,9 +1,12 @@
 """The demo's steps and its terminal output."""
 
 import asyncio
+import functools
 import tempfile
 import time
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -19,11 +22,13 @@ from fedkin.cluster.etcd.version import find_etcd
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.simulation.demo.baselines import (
     FINE_TUNING_PASS_COUNT,
-    compute_baseline_errors,
-    count_baseline_steps,
+    ErrorsByMethod,
+    compute_fedavg_errors,
+    compute_local_errors,
 )
 from fedkin.simulation.demo.plot import write_plot
 from fedkin.simulation.evaluation.task import Fleet
+from fedkin.simulation.evaluation.workers import start_workers
 from fedkin.simulation.retail import STORE_TYPES, create_retail_task
 from fedkin.simulation.simulator import RECORD_FORMAT_VERSION, Simulator, StoreResult, SyncRecord
 from fedkin.simulation.stores import StoreTask
@@ -42,11 +47,15 @@ def run_demo(store_count: int, round_count: int, seed: int, output_directory: Pa
     records: list[SyncRecord] = []
     console.print(f"{store_count} synthetic stores with 3 to 7 weeks of sales; 30% are offline per round.")
     columns = (*Progress.get_default_columns()[:2], MofNCompleteColumn(), TimeElapsedColumn())
-    with Progress(*columns, console=console) as progress:
+    baselines = compute_local_errors, compute_fedavg_errors
+    create_fleet = functools.partial(_create_fleet, store_count, round_count, seed)
+    with start_workers(len(baselines)) as executor, Progress(*columns, console=console) as progress:
+        futures = [executor.submit(compute_errors, create_fleet) for compute_errors in baselines]
         simulator = _train_on_cluster(task, fleet, records, progress)
-        bar = progress.add_task("Baselines", total=count_baseline_steps(fleet))
-        errors = compute_baseline_errors(fleet, lambda: progress.advance(bar))
-    results = simulator.compute_results()
+        results = simulator.compute_results()
+        errors: ErrorsByMethod = {}
+        for future in progress.track(futures, description="Baselines"):
+            errors |= future.result()
     errors["fedkin"] = np.array([result.wape for result in results])
     mean_errors = {method: float(values.mean()) for method, values in errors.items()}
     failed_count = sum(record.error is not None for record in records)
@@ -67,6 +76,10 @@ def run_demo(store_count: int, round_count: int, seed: int, output_directory: Pa
     console.print(f"Done in {time.monotonic() - start_s:.0f} s. Plot: {plot_path}", soft_wrap=True)
 
 
+def _create_fleet(store_count: int, round_count: int, seed: int) -> Fleet:
+    return Fleet(create_retail_task(seed, store_count), seed, round_count)
+
+
 def _train_on_cluster(
     task: StoreTask, fleet: Fleet, records: list[SyncRecord], progress: Progress
 ) -> Simulator:
@@ -79,7 +92,13 @@ def _train_on_cluster(
         progress.print(
             "etcd is not installed: starting 1 node with an embedded ledger, not 3 replicated nodes."
         )
-    with LocalCluster(node_count) as cluster, tempfile.TemporaryDirectory(prefix="fedkin-demo-") as directory:
+    with ExitStack() as stack:
+        # JAX compiles the training while the nodes start.
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+        compilation = executor.submit(task.train_store, 0, task.initial_parameters, 0)
+        cluster = stack.enter_context(LocalCluster(node_count))
+        compilation.result()
+        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="fedkin-demo-"))
         cluster.create_federation(_FEDERATION, task.initial_parameters, encoding="int8")
         client_ids = [task.get_store(index).client_id for index in range(task.client_count)]
         credentials = dict(enumerate(cluster.create_credentials(_FEDERATION, client_ids)))
