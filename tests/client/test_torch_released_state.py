@@ -51,3 +51,11 @@ def test_state_is_restored_and_each_change_of_behavior_raises(released_state):
         for seed in range(1, 9):
             TorchAdapter(client, module := create_module(seed), keep_module=keep_module)
             assert_state(module, expected)
+
+
+@pytest.mark.parametrize("release", ["0.5.0"])
+def test_state_is_restored(released_state):
+    client, expected = released_state
+    for keep_module in (None, False):
+        TorchAdapter(client, module := create_module(1), keep_module=keep_module)
+        assert_state(module, expected)

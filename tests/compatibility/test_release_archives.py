@@ -27,15 +27,21 @@ from tests.compatibility.write_release_fixture import (
 )
 from tests.transfer.commands import run_command
 
-RELEASES = ["0.2.0", "0.3.0", "9cf71ff", "6ea3d8a", "1bf1886", "0.4.0"]
+CHANGE_LOG_RELEASES = ["0.2.0", "0.3.0", "9cf71ff", "6ea3d8a", "1bf1886", "0.4.0"]
 """The hashes are the commits that wrote versions 4 to 6 of the log, the ledger and the peer protocol."""
+RELEASES = [*CHANGE_LOG_RELEASES, "0.5.0"]
 # The values are below 1.1, and a step of the encoding int8 is at most 1/64 of that.
 TOLERANCES = {"float32": 0, "int8": 1.1 / 64}
 
 
 @pytest.fixture(params=RELEASES)
-def directory(request, tmp_path):
-    shutil.unpack_archive(Path(__file__).with_name(f"{request.param}.zip"), tmp_path)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def directory(release, tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name(f"{release}.zip"), tmp_path)
     return tmp_path
 
 
@@ -125,9 +131,11 @@ def test_cluster_and_state_directories_open_whole(directory, syncs):
             cluster.kill_node(index)
 
 
-def test_backups_restore_with_the_revocation_in_the_change_log(directory, syncs):
-    with LocalCluster(1) as cluster:
-        shutil.copy(directory / "admin.changes.jsonl", cluster.directory)
+def test_backups_restore_with_the_later_revocation(release, directory, syncs):
+    has_change_log = release in CHANGE_LOG_RELEASES
+    with LocalCluster(1, **{} if has_change_log else {"archive": directory / "archive"}) as cluster:
+        if has_change_log:
+            shutil.copy(directory / "admin.changes.jsonl", cluster.directory)
         for federation in ENCODINGS:
             run_command(cluster, "federation", "restore", directory / f"{federation}.backup")
             arguments = "federation", "resume", federation, "--confirm", federation

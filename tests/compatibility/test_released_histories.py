@@ -136,6 +136,8 @@ def check_cluster(cluster, histories, syncing_id):
         ("0.3.0", 9, "wiped"),
         ("0.4.0", 1, "none"),
         ("0.4.0", 9, "wiped"),
+        ("0.5.0", 1, "none"),
+        ("0.5.0", 9, "wiped"),
     ],
 )
 def test_released_history_opens_whole(cluster, histories, node_count, fault):

@@ -53,7 +53,7 @@ class FederationHistory(msgspec.Struct):
     erased_receipts: list[Receipt] = []
     second_trip_receipts: list[Receipt] = []
     uncheckpointed_receipts: list[Receipt] = []
-    """These are in the log, but in no node's ledger.sqlite."""
+    """These are in the log, but in no node's checkpoint."""
 
 
 def get_lock_name(node_count, is_continued):
@@ -185,8 +185,9 @@ class FixtureWriter:
             self.histories[federation].uncheckpointed_receipts = receipts[federation]
 
     def _is_checkpointed(self, federation, receipt):
-        paths = self.cluster.directory.glob("node-*/data/ledger.sqlite*")
-        return any(receipt.digest.encode() in path.read_bytes() for path in paths)
+        """A checkpoint first appends its receipts to the history's journal."""
+        paths = self.cluster.directory.glob("node-*/data/ledger-history/*.journal")
+        return any(bytes.fromhex(receipt.digest) in path.read_bytes() for path in paths)
 
     def _get_second_trip_count(self):
         headers = {"Authorization": f"Bearer {self.cluster.admin_token}"}
