@@ -151,6 +151,8 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [What the fixes cost a sync](cost-of-the-fixes.md) | |
 | [The Vendor load on separate machines](vendor-load.md) | |
 | [The bottleneck of the Vendor load](vendor-bottleneck.md) | |
+| [The performance figures of release 0.3.0](figures-of-0.3.0.md) | |
+| [Forecast results by release](forecast-results.md) | |
 
 ## Tests and reviews
 
