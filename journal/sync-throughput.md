@@ -72,6 +72,28 @@ The models of 200 federations have 19 to 22 inputs instead of 33, which favors t
 The bytes are within a fifth of their limit, and the rest is Python and etcd, about half of it the fixed cost of a round. That cost is unchanged at low load, and on 15 nodes every node pays it for every round.
 With small models the limit is each node's GIL. The worse tail on 15 nodes is not explained: they share one disk. In one of two local runs of that load, 20 blends took over 4 s.
 
+### Again, at 903e248f
+
+The same method, in three alternating passes. The host took 142, 22 and 7 core-seconds from those of 0.4.0, and 38, 6 and 13 from the others. Every sync completed.
+
+| Load | Figure | 0.4.0 | 903e248f | Ratio of the medians | Goal |
+|---|---|---|---|---|---|
+| 5 nodes, 200,000 parameters | CPU ms | 12.8, 9.9, 9.5 | 9.5, 8.8, 8.5 | **0.88** | 0.6 |
+| | Syncs/s | 793, 746, 753 | 886, 787, 849 | 1.13 | |
+| | p99 s | 1.2, 1.7, 1.5 | 1.6, 1.5, 1.5 | 1.01 | |
+| 15 nodes, the same | CPU ms | 40.0, 25.6, 19.3 | 17.2, 23.0, 27.5 | **0.90**, within the range | 0.45 |
+| | Syncs/s | 233, 441, 820 | 926, 393, 305 | 0.89 | |
+| | p99 s | 12.8, 6.2, 3.2 | 1.8, 9.5, 12.2 | 1.55, not explained | |
+| 5 nodes, 11,000 parameters | Syncs/s | 976, 1,631, 1,339 | 2,225, 3,065, 2,673 | **2.00** | 2.5 |
+| | CPU ms | 7.6, 5.4, 5.9 | 3.6, 3.4, 3.7 | 0.62 | |
+| The same in 200 federations | Syncs/s | 453, 633, 691 | 2,593, 2,622, 2,875 | 4.14 | |
+| | Against one federation | 0.46, 0.39, 0.52 | 1.17, 0.86, 1.08 | **1.08** itself | 0.8 |
+| 5 nodes, 100 syncs/s | CPU ms | 29.3, 24.2, 22.5 | 24.8, 25.6, 21.8 | 1.02 | 1 |
+| | p50 ms | 36, 30, 28 | 26, 27, 22 | 0.87 | |
+
+**The checker reported one wrong answer,** among 18,690 syncs of the first pass with 200 federations. The script does not print its text. The same fleet on three nodes gave 4 in 130,649 syncs, for two clients:
+a model with only its own upload, after an earlier one had a neighbor from the client's group. Both have exactly one such peer, in federations of 19 and 23 clients. The lineage is consistent, so the weighting rule has probably chosen no neighbor. That is not confirmed.
+
 ## Free-threaded Python
 
 conda-forge's builds with OpenSSL 3.6, against 3.11 with OpenSSL 3.0. The data is in memory, which adds 0.5 ms for large models. Two runs each: syncs/s (CPU ms).

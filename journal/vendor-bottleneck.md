@@ -83,3 +83,48 @@ Nodes 6 and 11 had lost 4.9 cores each, and their event loops ran 0.64 and 0.51 
 Both had lost their quorum by the second scrape. Each change of the serving nodes moves that node's parts, and makes every prefetcher scan again from the first upload.
 
 Proposal, not built: omit a node from the stand-ins while its event loop is late, with hysteresis. A local test should throttle two of the remaining nodes.
+
+## What was changed
+
+The third run in [the Vendor load](vendor-load.md) has all of these together. The figures here are from one busy machine.
+
+### The ledger had 5 ms of each loop iteration
+
+The commit phase of every node was 5 to 20 times its event loop's delay. The task that follows the log yielded after a fixed 5 ms, so a node with iterations of 100 ms could apply only a few entries in each.
+Its time slice is now three times the other tasks' last iteration, from 5 to 100 ms.
+
+Two attempts did not reproduce it: a node beside four or five busy loops (p99 0.53 to 0.78 s before, 0.53 to 0.99 after), and one with a spinning thread.
+The third gave one of five nodes 30 ms of work in each iteration and 2 ms for each entry, at 200 to 240 syncs/s in 100 federations. These are all its runs, without one at another switch interval.
+
+| Change, by itself | p99 of syncs, s |
+|---|---|
+| None of the three | 1.41, 1.56, 1.90 |
+| **The time slice** | 0.90, 0.91, 0.94 |
+| The ledger's lag in `queue_delay_s` | 1.89, 1.45, 2.24: no gain |
+| A decay of 2 s for the delays that steer | 2.15: no gain |
+| All three | 1.01, 0.21, 1.49, 0.87, 1.06. The machine's load rose during the last three |
+
+So the first proposal above was a wrong guess as a cure: a node learns of its lag only after it has taken the uploads. The evidence for the new steering is a queue simulation, with 15 nodes of 40 to 400 syncs/s:
+
+| p99 in s at | 1,000/s | 2,000/s | 2,500/s |
+|---|---|---|---|
+| Compare with the median | 1.62 | 3.29 | 7.94 |
+| Compare with the chosen target | 1.58 | 3.27 | 5.27 |
+| **And decay over 2 s** | 1.31 | 1.88 | 3.09 |
+| Instead, queue length over capacity, which needs a known capacity | 1.17 | 1.42 | 2.24 |
+
+### Page faults under malloc's lock
+
+One regular expression match held the GIL for 1 to 4% of the samples. It is probably a request's first allocation above malloc's thread cache, and so waits for the only arena's lock.
+The first write to a huge page took 4 to 6 ms in a virtual machine, and malloc makes that write itself while a growing slice cache extends the heap. A thread now faults in new heap pages ahead of it.
+Beside a thread that allocated 60 MB/s, another stalled for 134, 15 and 1.7 ms a second before, and for 11, 0.5 and 0.6 after. The cost depends on whether the host has backed the pages.
+One node's sync latency showed no clear gain: p50 21, 19, 22 ms before and 16, 24, 16 after; p99 59, 49, 54 and 55, 100, 61.
+
+### Others
+
+Not measured by themselves: shared sketch projections (2% of the GIL in the profiles), bisection for unsynced uploads (2%), warming only the federations that a copy changed (1%),
+the search for rollbacks on one node only (1%), redirected reads, and checkpoints postponed for up to 4 s. Redirects have their own metric, but the benchmark still counts them as attempts.
+
+- **Rejected: a GIL switch interval of 1 ms.** It cost 3, 3 and 13% more CPU for each sync at saturation. It helped only beside a spinning thread (p99 0.59 to 0.19 s).
+- **Unchanged: the round interval.** Its wait adds at most a third to it, and more rounds would cost every node. Checkpoints are no cheaper.
+- A burst from a new generator process gives each client a gap in its sequences, which takes the ledger's slow path: at least 3% of the GIL in these profiles.
