@@ -92,7 +92,9 @@ The same method, in three alternating passes. The host took 142, 22 and 7 core-s
 | | p50 ms | 36, 30, 28 | 26, 27, 22 | 0.87 | |
 
 **The checker reported one wrong answer,** among 18,690 syncs of the first pass with 200 federations. The script does not print its text. The same fleet on three nodes gave 4 in 130,649 syncs, for two clients:
-a model with only its own upload, after an earlier one had a neighbor from the client's group. Both have exactly one such peer, in federations of 19 and 23 clients. The lineage is consistent, so the weighting rule has probably chosen no neighbor. That is not confirmed.
+a model with only its own upload, after an earlier one had a neighbor from the client's group. Both have exactly one such peer, in federations of 19 and 23 clients. The lineage is consistent, so the weighting rule has probably chosen no neighbor. A second run traced every selection without neighbors as it left the rule.
+All five reports in its 173,497 syncs were such selections, so no chosen neighbor was removed. The checker assumes that a client with an alike neighbor keeps one, and the rule does not guarantee that for a pair.
+The checker is unchanged, since that assumption is its only way to see the loss of all neighbors. The benchmark's own report was not recovered, and is only presumed to be of this kind.
 
 ## Free-threaded Python
 

@@ -3,7 +3,7 @@
 ## What limits the second run
 
 The data are one run on 15 nodes at each rate: the generators' samples, the nodes' metrics over about 15 s, their logs, and GIL profiles of nodes 1, 6 and 11.
-The hosts took 0.1 to 4.3 of a node's 8 cores. The causes below are read from these data and from the code. No experiment has confirmed them, and none is fixed.
+The hosts took 0.1 to 4.3 of a node's 8 cores. The causes below are read from these data and from the code. The later sections say which were confirmed and fixed.
 
 At 1,000 syncs/s all 20,000 syncs succeeded, with a p50 of 0.35 s and a p99 of 2.92 s.
 

@@ -84,6 +84,7 @@ class StandIns:
         """Any thread may call this.
 
         A round has one request for each slice and federation at a time, which bounds the queue.
+        Only the rate of admitted uploads bounds those of `send_uploads`.
         """
         _BLENDS.inc(len(blend.reply.slices))
         call_on_loop(self._context.peers.data_thread.loop, self._blends.put_nowait, blend)
