@@ -57,7 +57,7 @@ FIELD_DESCRIPTIONS = {
     "neighbor_count": "Largest number of neighbors in a model, from 1 to 256.",
     "upload_retention_s": "Time for which an upload's bytes stay at least.",
     "history_retention_s": "Time for which receipts and lineages stay.",
-    "format_version": "2, or 1 in a file of a release before 0.3.0.",
+    "format_version": "3. Files with 1 or 2 are also read.",
     "cluster_id": "Random id that keeps nodes of different clusters apart.",
     "node_index": "This node's index in `members`.",
     "members": "Each node's `host`, `http_port`, `peer_port`, `etcd_client_port`, `etcd_peer_port` and "
