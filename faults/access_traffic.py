@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from faults.client_process import run_sync
+from faults.processes import join_process, start_process
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.event_loop import run_blocking
@@ -100,15 +101,15 @@ class AccessTraffic:
         parameters = {"weights": np.full(16, time.monotonic() % 1000, np.float32)}
         arguments = client, directory, parameters, kill_after_line_count, sender
         process = self._processes.Process(target=run_sync, args=arguments, daemon=True)
-        process.start()
+        start_process(process)
         sender.close()
         with receiver, contextlib.suppress(EOFError):
             calls, line_count = receiver.recv()
-            process.join()
+            join_process(process)
             if calls[-1].error:
                 raise AccessViolationError(f"client {client.client_id} cannot sync: {calls[-1].error}")
             return int(line_count)
-        process.join()
+        join_process(process)
         if not kill_after_line_count:
             raise AccessViolationError(f"client {client.client_id} exited with status {process.exitcode}")
         return 0

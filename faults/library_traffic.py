@@ -14,6 +14,7 @@ import msgspec
 
 from faults.client_process import create_call, run_sync, should_repeat
 from faults.history import Completion, HistoryWriter, Incident, LibraryCall
+from faults.processes import join_process, start_process
 from faults.recorder import Recorder
 from fedkin import AsyncClient, FedkinError
 from fedkin.client.credentials import Credentials
@@ -139,8 +140,8 @@ class FaultyClient:
         with receiver, sender:
             arguments = (self._credentials, state_directory, parameters, kill_after_line_count, sender)
             process = _PROCESSES.Process(target=run_sync, args=arguments, daemon=True)
-            await asyncio.to_thread(process.start)
-            await asyncio.to_thread(process.join)
+            await asyncio.to_thread(start_process, process)
+            await asyncio.to_thread(join_process, process)
             if process.exitcode == 0:
                 calls, line_count = receiver.recv()
                 write_sync(self._recorder.writer, calls)
