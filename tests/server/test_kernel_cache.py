@@ -1,7 +1,7 @@
 """A cached kernel is used only with the sources that it was compiled from."""
 
 import ast
-import importlib.util
+import importlib.machinery
 import os
 import shutil
 import subprocess
@@ -55,9 +55,15 @@ def parse_imports(path):
                 yield from (f"{node.module}.{alias.name}" for alias in node.names)
 
 
+def find_module_spec(name):
+    """It imports no parent package, which may need an optional one."""
+    directory = PACKAGE_DIRECTORY.parent.joinpath(*name.split(".")).parent
+    return importlib.machinery.PathFinder.find_spec(name, [str(directory)])
+
+
 def test_pattern_finds_every_import_of_the_package():
     for path in PACKAGE_DIRECTORY.rglob("*.py"):
-        specs = [importlib.util.find_spec(name) for name in parse_imports(path) if name.startswith("fedkin")]
+        specs = [find_module_spec(name) for name in parse_imports(path) if name.startswith("fedkin")]
         assert list_imports(path) >= {Path(spec.origin) for spec in specs if spec}, path
 
 
