@@ -61,12 +61,17 @@ def test_approaching_expiry_is_logged_measured_and_alerted(monkeypatch):
     assert METRIC_NAME in (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
 
 
+def start_listening_nodes(cluster):
+    """Nodes with expired certificates listen, but do not become ready."""
+    for index in range(3):
+        cluster.start_node(index, wait=False)
+    for path in map(cluster.get_log_path, range(3)):
+        wait_until(lambda path=path: "http_listening" in path.read_text(), "the node has started", 120)
+
+
 def test_expired_certificates_are_renewed_with_a_rolling_restart(monkeypatch):
     with closing(create_cluster(monkeypatch, 3, timedelta(days=-1))) as cluster:
-        for index in range(3):
-            cluster.start_node(index, wait=False)
-        for path in map(cluster.get_log_path, range(3)):
-            wait_until(lambda path=path: "http_listening" in path.read_text(), "the node has started", 120)
+        start_listening_nodes(cluster)
         ClusterDirectory(cluster.directory).renew_certificates()
         for index in range(3):
             cluster.stop_node(index)
@@ -80,10 +85,7 @@ def test_expired_certificates_are_renewed_with_a_rolling_restart(monkeypatch):
 
 def test_running_nodes_reload_their_certificates_also_after_the_expiry(monkeypatch):
     with closing(create_cluster(monkeypatch, 3, timedelta(days=-1))) as cluster:
-        for index in range(3):
-            cluster.start_node(index, wait=False)
-        for path in map(cluster.get_log_path, range(3)):
-            wait_until(lambda path=path: "http_listening" in path.read_text(), "the node has started", 120)
+        start_listening_nodes(cluster)
         ClusterDirectory(cluster.directory).renew_certificates()
         wait_until(lambda: all(map(cluster.is_node_ready, range(3))), "all nodes are ready", 120)
         assert all(read_remaining_days(cluster, index) > 700 for index in range(3))
