@@ -74,6 +74,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | Entry | Status |
 |---|---|
 | [Rollbacks, first models and partitions](rollback.md) | |
+| [One runner for background jobs](job-runner.md) | |
 | [Extending a federation's model](extensions.md) | |
 | [Named tokens](named-tokens.md) | |
 | [Client tokens that renew](token-renewal.md) | |

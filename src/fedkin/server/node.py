@@ -67,7 +67,7 @@ from fedkin.server.operations.lineage_check import LineageCheck
 from fedkin.server.operations.models import ModelReader
 from fedkin.server.operations.service import SyncService
 from fedkin.server.operations.usage import UsageReport
-from fedkin.server.replacement.driver import RollbackDriver
+from fedkin.server.replacement.driver import run_rollbacks
 from fedkin.server.replacement.first_models import FirstModels
 from fedkin.server.resize.driver import ResizeDriver
 from fedkin.server.resize.service import get_resize_status
@@ -226,7 +226,7 @@ class Node:
                 tasks.create_task(self.usage.run())
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self.storage, self.models.rebuild_model))
-                tasks.create_task(RollbackDriver(context, self.coordinator, self.reader).run())
+                tasks.create_task(run_rollbacks(context, self.coordinator, self.reader))
                 tasks.create_task(
                     collect_fragments(context, self._purge, lambda: self._old_segments.is_present)
                 )

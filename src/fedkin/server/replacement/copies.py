@@ -17,6 +17,7 @@ from fedkin.protocol.completeness import COUNT_MASK
 from fedkin.protocol.concurrency import gather_calls
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes
+from fedkin.protocol.transfer import MAX_COUNTER
 from fedkin.server.holder.reader import UploadLostError, UploadReader
 from fedkin.server.replacement.sources import Source
 from fedkin.server.state.federations import FederationRuntime
@@ -41,7 +42,10 @@ class CopyPlan(NamedTuple):
 
     @property
     def own_upload(self) -> Upload | None:
-        return self.inputs[0] if self.inputs and self.inputs[0].client_id == self.client.client_id else None
+        """A record cannot name one above `MAX_COUNTER`. It stays an input, but is no neighbor."""
+        first = self.inputs[0] if self.inputs else None
+        is_own = first and first.client_id == self.client.client_id and first.sequence <= MAX_COUNTER
+        return first if is_own else None
 
     @property
     def needs_profile(self) -> bool:
@@ -66,7 +70,9 @@ def plan_copy(
     inputs, weights, has_expired_input = [], [], False
     for upload_id, weight in zip(upload_ids := model.get_upload_ids(), model.get_weights(), strict=True):
         upload = uploads.get(upload_id)
-        if upload and not is_input_permitted(client, federation.clients[upload.client_id], upload.sequence):
+        if upload and not is_input_permitted(
+            client, federation.clients[upload.client_id], _clamp_sequence(upload)
+        ):
             continue
         if upload and upload.attempt_id and federation.retention.is_retained(upload_id):
             inputs.append(upload)
@@ -77,6 +83,11 @@ def plan_copy(
         bits = (np.array(weights) / sum(weights)).view(np.int64)
         weights = (bits & ~COUNT_MASK | len(inputs) - 1).view(np.float64).tolist()
     return CopyPlan(client, client.version, source, inputs, weights, is_exact, has_expired_input)
+
+
+def _clamp_sequence(upload: Upload) -> int:
+    """Return the sequence for `CopiedModel.inputs`. The rule only checks that it is above the erased ones."""
+    return min(upload.sequence, MAX_COUNTER)
 
 
 class ModelCopier:
@@ -146,7 +157,7 @@ class ModelCopier:
             ModelOrigin(kind, source.client.index, source.version, plan.is_exact) if kind else None,
             digest,
             [
-                (each.upload_id, index, each.sequence)
+                (each.upload_id, index, _clamp_sequence(each))
                 for each, index in zip(plan.inputs, indexes, strict=True)
             ],
             plan.weights,

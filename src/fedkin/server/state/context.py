@@ -12,6 +12,7 @@ from fedkin.ledger.placement.grid import Grid
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import LedgerState, Upload
 from fedkin.protocol.errors import OverloadedError, UploadRefusedError
+from fedkin.server.runtime.jobs import JobRunner
 from fedkin.server.state.federations import FederationRegistry
 from fedkin.storage.fragments import FragmentStore
 
@@ -39,6 +40,10 @@ class NodeContext:
     """How much later than its peers this node applies the log. See `LagEstimator`."""
     ledger: Ledger = field(init=False)
     """Set when the node has joined."""
+    jobs: JobRunner = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.jobs = JobRunner(self.peers)
 
     @property
     def grid(self) -> Grid:
