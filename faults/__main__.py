@@ -146,6 +146,12 @@ def main() -> None:
 )
 @click.option("--seal-history", "seals_history", is_flag=True, help="Seal the history every 32 rows.")
 @click.option("--access", "has_access_traffic", is_flag=True, help="Also renew and revoke tokens.")
+@click.option(
+    "--from-previous-release",
+    "starts_with_previous_release",
+    is_flag=True,
+    help="Create the cluster with the previous release, for --only=upgrade.",
+)
 @_add_traffic_options
 def run_local(
     output_directory: Path,
@@ -165,6 +171,7 @@ def run_local(
     has_access_traffic: bool,
     other_federation_count: int,
     seals_history: bool,
+    starts_with_previous_release: bool,
 ) -> None:
     """Run seeded faults on one local cluster."""
     if zone_round_trips_ms and not isolate:
@@ -197,6 +204,7 @@ def run_local(
         has_access_traffic=has_access_traffic,
         other_federation_count=other_federation_count,
         seals_history=seals_history,
+        starts_with_previous_release=starts_with_previous_release,
     )
     _exit_with_report(report)
 

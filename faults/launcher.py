@@ -2,7 +2,7 @@
 
 The node's wall clock is offset by the seconds in `get_clock_offset_path(config)`, which may change while it
 runs. As root, the node runs under the group id by which `network.py` recognizes its packets. A file of
-`next_release.py` makes it a later release.
+`next_release.py` makes it a later release, or the previous one, which runs unchanged.
 """
 
 import ctypes
@@ -17,6 +17,7 @@ from pathlib import Path
 
 from faults.network import FIRST_GROUP_ID
 from faults.next_release import install_release, read_release_offset
+from faults.previous_release import PREVIOUS_RELEASE_OFFSET, execute_previous_release
 from fedkin.cluster.config import NodeConfig, load_config
 
 _POLL_INTERVAL_S = 0.2
@@ -70,8 +71,10 @@ def launch_node(patch_modules: Callable[[], None] = lambda: None) -> None:
     if os.geteuid() == 0:
         os.setgid(FIRST_GROUP_ID + config.node_index)
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # setgid has cleared it.
+    if (release_offset := read_release_offset(config)) == PREVIOUS_RELEASE_OFFSET:
+        execute_previous_release(sys.argv[1:])
     _offset_wall_clock(get_clock_offset_path(config))
-    if release_offset := read_release_offset(config):
+    if release_offset:
         install_release(release_offset)
     _seal_history_on_request(get_sealing_path(config))
     patch_modules()

@@ -17,9 +17,10 @@ from faults.access_traffic import run_access_traffic
 from faults.history import FaultEvent, HistoryWriter, Incident, ResourceSample, load_history
 from faults.injector import Injector, IsolatedInjector
 from faults.launcher import get_sealing_path
-from faults.next_release import read_release_offset
+from faults.next_release import get_release_path, read_release_offset
 from faults.noisy_federation import run_noisy_federation
 from faults.other_federations import check_other_federations, run_other_federations
+from faults.previous_release import PREVIOUS_RELEASE_OFFSET, install_previous_release
 from faults.replacements import run_replaced_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
@@ -187,6 +188,7 @@ def run_faults(
     has_access_traffic: bool = False,
     other_federation_count: int = 0,
     seals_history: bool = False,
+    starts_with_previous_release: bool = False,
 ) -> Report:
     """Run `episodes` under load and check the history, which stays in `directory` with the nodes' logs.
 
@@ -240,17 +242,19 @@ def run_faults(
                 has_traffic_ended.set()
                 sampler.cancel()
 
-    with (
-        LocalCluster(
-            first_node_count or node_count,
-            directory=directory / "cluster",
-            tls=tls,
-            node_settings=NODE_SETTINGS,
-            node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
-            zones=None if first_node_count else zones,
-        ) as cluster,
-        contextlib.ExitStack() as conditions,
-    ):
+    cluster = LocalCluster(
+        first_node_count or node_count,
+        directory=directory / "cluster",
+        tls=tls,
+        node_settings=NODE_SETTINGS,
+        node_command=_TIME_NAMESPACE * is_isolated + LAUNCHER,
+        zones=None if first_node_count else zones,
+    )
+    if starts_with_previous_release:
+        install_previous_release()
+        for config in cluster.configs:
+            get_release_path(config).write_text(str(PREVIOUS_RELEASE_OFFSET))
+    with cluster, contextlib.ExitStack() as conditions:
         if first_node_count:
             cluster.resize(node_count, zones=zones)
         injector = (IsolatedInjector if is_isolated else Injector)(cluster, settings.seed)

@@ -76,7 +76,15 @@ def create_stages(output_directory: Path, seed: int, encoding: str) -> dict[str,
         | create_fault_run("shared", 5, "--other-federations=2", "--seal-history", "--syncs-per-s=20")
         | create_fault_run("slice", 9, "--only=slice", "--syncs-per-s=30"),
         "differences": create_fault_run("differences", 3, "--uses-differences=true", "--syncs-per-s=30"),
-        "upgrades": create_fault_run("upgrade", 5, "--only=upgrade", "--syncs-per-s=50"),
+        "upgrades": create_fault_run("upgrade", 5, "--only=upgrade", "--syncs-per-s=50")
+        | create_fault_run(
+            "release-upgrade",
+            5,
+            "--only=upgrade",
+            "--from-previous-release",
+            "--faults=19",
+            "--syncs-per-s=50",
+        ),
         "transfers": create_scenario_run("move")
         | create_scenario_run("restore")
         | create_scenario_run("site-loss", 270),

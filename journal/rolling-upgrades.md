@@ -35,6 +35,8 @@ compresses log entries and the cluster's row, and always sends a longer heartbea
 My first episodes restarted several nodes within one fault. The checker takes a fault of a majority for an outage, and excuses errors during it. Each
 restart is now an episode of its own, so all timing checks apply.
 
+Release 0.5.1 adds level 2. `faults/previous_release.py` unpacks 0.5.0 from the repository's history, and the same episodes run from it to the present code.
+
 ## Measured
 
 Three cores that were shared with other work, one run each.

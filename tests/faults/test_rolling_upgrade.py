@@ -1,4 +1,4 @@
-"""Rolling upgrades to a release with other formats, which `faults.next_release` builds from this one."""
+"""Rolling upgrades from the previous release, and to one that `faults.next_release` builds from this one."""
 
 import contextlib
 import shutil
@@ -8,6 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from faults.next_release import get_release_path
+from faults.previous_release import has_previous_release
 from faults.report import format_report
 from faults.runner import LAUNCHER, run_faults
 from faults.schedule import Episode, Fault
@@ -49,7 +50,10 @@ def change_release(cluster, indexes, offset):
         start_release(cluster, index, offset)
 
 
-def test_promises_hold_through_a_rollback_and_an_upgrade(tmp_path):
+@pytest.mark.parametrize("is_from_previous_release", [False, True])
+def test_promises_hold_through_a_rollback_and_an_upgrade(tmp_path, is_from_previous_release):
+    if is_from_previous_release and not has_previous_release():
+        pytest.skip("the repository's history lacks the previous release")
     upgrade = Episode([Fault("upgrade", [0])], 0, first_release="oldest")
     episodes = [
         *[upgrade] * 2,
@@ -57,10 +61,14 @@ def test_promises_hold_through_a_rollback_and_an_upgrade(tmp_path):
         *[upgrade] * 2,
         Episode([Fault("finalize", []), Fault("wipe", [0])], 1, is_leader_first=True),
     ]
-    report = run_faults(tmp_path, 3, episodes, TrafficSettings(client_count=24, syncs_per_s=10, seed=1))
+    settings = TrafficSettings(client_count=24, syncs_per_s=10, seed=1)
+    report = run_faults(
+        tmp_path, 3, episodes, settings, starts_with_previous_release=is_from_previous_release
+    )
     assert not report.violations, format_report(report)
     assert report.fault_count == 8 and report.read_back_count >= 12
-    assert list(map(read_file_version, tmp_path.glob("cluster/*/data"))) == [FILE_VERSION + 1] * 3
+    expected_version = FILE_VERSION if is_from_previous_release else FILE_VERSION + 1
+    assert list(map(read_file_version, tmp_path.glob("cluster/*/data"))) == [expected_version] * 3
 
 
 def test_finalization_needs_every_node_and_stops_one_that_has_returned():

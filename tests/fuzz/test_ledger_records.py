@@ -34,14 +34,15 @@ INTEGERS = [0, 1, 2, 3, -1, 2**31, 2**62, 2**62 + 1, 2**63 - 2, 2**63 - 1, 2**63
 FLOATS = [0.0, -1.0, 1e300, math.inf, -math.inf, math.nan]
 STRINGS = ["", "a", "b", "f", "g", "\0", "é/", "int8", "fedamp", "I64", "active", "moved", "suspended"]
 ARCHIVE_ID, WRITER_ID = "a" * 32, "b" * 32
+NEXT_LEVEL = levels.MAX_LEVEL + 1
 ROW_TYPES = {"models": Model, "clients": ClientRow}
 
 
 @pytest.fixture(autouse=True)
-def add_second_level(monkeypatch):
+def add_next_level(monkeypatch):
     """A `LevelRecord` stops a node of a release that lacks its level."""
-    monkeypatch.setitem(levels.FORMATS_BY_LEVEL, 2, levels.FORMATS_BY_LEVEL[1])
-    monkeypatch.setattr(levels, "MAX_LEVEL", 2)
+    monkeypatch.setitem(levels.FORMATS_BY_LEVEL, NEXT_LEVEL, levels.FORMATS_BY_LEVEL[NEXT_LEVEL - 1])
+    monkeypatch.setattr(levels, "MAX_LEVEL", NEXT_LEVEL)
 
 
 DIRECTORY_FIELDS = [name for name in DIRECTORY_DTYPE.names if not name.endswith("_address")]
@@ -109,7 +110,7 @@ def generate_records(driver):
         cluster = driver.cluster
         incarnation = cluster.nodes[0].incarnation
         return records.ProgressRecord(
-            0, incarnation, 0, clock_s, cluster.position, cluster.last_upload_id, 60.0, "1.0", 2
+            0, incarnation, 0, clock_s, cluster.position, cluster.last_upload_id, 60.0, "1.0", NEXT_LEVEL
         )
 
     settings, log = FederationSettings(upload_retention_s=1), ChangeLogInfo("host", "path", "cluster", 1)
@@ -136,7 +137,7 @@ def generate_records(driver):
     yield records.ChangeLogRecord("f", log)
     yield records.BackupRecord("f", 1.0)
     yield report_progress(5.0)
-    yield records.LevelRecord(2)
+    yield records.LevelRecord(NEXT_LEVEL)
     attempt_id, payload, tensors = (
         create_attempt_id(driver.cluster.position),
         bytes(8),

@@ -30,6 +30,7 @@ from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
     IncarnationRecord,
+    LevelRecord,
     encode_entry,
     encode_record,
 )
@@ -51,9 +52,12 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 UPGRADE_WITH_A_FULL_LOG = """
 import pathlib
 from fedkin.ledger import levels
-from fedkin.ledger.etcd.log import EtcdLog, LogUnavailableError
 
 directory = pathlib.Path({directory!r})
+if not (directory / "upgraded").exists():
+    levels.MAX_LEVEL = 1
+
+from fedkin.ledger.etcd.log import EtcdLog, LogUnavailableError
 
 async def append(*arguments, original=EtcdLog.append):
     if not (directory / "writable").exists():
@@ -70,6 +74,20 @@ else:
     from fedkin.cluster.replica_check import ReplicaCheck
     levels.FORMATS_BY_LEVEL[1] = levels.FORMATS_BY_LEVEL[1]._replace(log_entry=5)
     ReplicaCheck._is_digest_sufficient = lambda check: True
+"""
+# Until the file `corrected` exists, the erasures of node 2 keep the model.
+OTHER_ERASURE_RULE = """
+import pathlib, sys
+from fedkin.ledger.rules import erasure
+
+def apply_erasure(state, changes, record, original=erasure.apply_erasure):
+    client = state.federations[record.federation].clients[record.client_id]
+    model, outcome = client.model, original(state, changes, record)
+    client.model = model
+    return outcome
+
+if "node-2" in sys.argv[-1] and not pathlib.Path({marker_path!r}).exists():
+    erasure.apply_erasure = apply_erasure
 """
 
 
@@ -160,6 +178,43 @@ def test_node_that_assigns_other_upload_ids_stops_and_is_rebuilt():
         add_to_last_upload_id(cluster, 2)
         cluster.start_node(2, wait=False)
         assert_rebuilt_after_exit(cluster, 2)
+
+
+def test_node_whose_rule_writes_another_client_state_stops_and_is_rebuilt(tmp_path):
+    marker_path = tmp_path / "corrected"
+    command = create_patched_command(OTHER_ERASURE_RULE.format(marker_path=str(marker_path)))
+    with LocalCluster(3, node_command=command, node_settings={"max_stale_read_s": 1}) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        sync_client(cluster, 1)
+        marker_path.touch()
+        cluster.admin.erase_client("chain", "store-1", confirm="store-1")
+        assert_rebuilt_after_exit(cluster, 2)
+
+
+@pytest.mark.parametrize("difference", [None, "token", "partition", "min_base_version", "model"])
+async def test_finalization_compares_all_clients(tmp_path, difference):
+    """The second replica has restarted, and may have diverged while two releases applied the log."""
+    original = open_replica(tmp_path / "ledger")
+    add_syncs(LedgerDriver(3, original.machine), (1, 2))
+    await original.write_checkpoint()
+    restarted = open_replica(tmp_path / "ledger")
+    client = restarted.state.federations["f"].clients["a"]
+    if difference == "token":
+        client.token_hash = None
+    elif difference == "partition":
+        client.partition = "north"
+    elif difference == "min_base_version":
+        client.min_base_version = 1
+    elif difference == "model":
+        client.model = None
+    for replica in (original, restarted):
+        ledger, cluster = Ledger(Mock(), replica, Mock(), Mock()), replica.state.cluster
+        cluster.level, cluster.digest = 1, bytes(32)
+        for node in cluster.nodes:
+            node.max_level = 2
+        ledger._apply_entry(cluster.position + 1, encode_entry(b"", [encode_record(LevelRecord(2))], 7))
+        assert cluster.level == 2
+    assert (original.state.cluster.digest == restarted.state.cluster.digest) == (difference is None)
 
 
 @pytest.mark.parametrize("difference", [None, "token", "version", "round_id", "phase"])

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedkin.cluster.generations import apply_configured_members
 from fedkin.ledger.database import Database
+from fedkin.ledger.database.tables import FORMAT_VERSION
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import InitialChunkRecord, create_attempt_id
 from fedkin.ledger.replica import Replica
@@ -129,8 +130,8 @@ async def test_database_of_another_cluster_size_or_format_is_refused(tmp_path):
         config = SimpleNamespace(generation=0, node_count=5, data_path=tmp_path)
         cluster = open_replica(tmp_path / "ledger", node_count=5).state.cluster
         apply_configured_members(config, cluster.configuration)
-    sqlite3.connect(tmp_path / "ledger").execute("PRAGMA user_version = 9")
-    with pytest.raises(ConfigurationError, match="format version 9"):
+    sqlite3.connect(tmp_path / "ledger").execute(f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    with pytest.raises(ConfigurationError, match=f"format version {FORMAT_VERSION + 1}"):
         open_replica(tmp_path / "ledger")
 
 

@@ -142,7 +142,10 @@ def _print_status(status: ClusterStatus) -> None:
 def _print_upgrade_status(status: ClusterStatus) -> None:
     indexes = [str(node.index) for node in status.nodes if node.max_level <= status.level]
     if not indexes:
-        click.echo("Upgrade: all nodes have the new release, and can return until 'fedkin cluster finalize'.")
+        click.echo(
+            "Upgrade: all nodes have the new release. Its changed rules and fixes stay off, and the nodes "
+            "can return, until 'fedkin cluster finalize'."
+        )
     elif len(indexes) < len(status.nodes):
         click.echo(f"Upgrade: in progress. Nodes without the new release: {', '.join(indexes)}.")
 

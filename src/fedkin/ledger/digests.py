@@ -1,13 +1,22 @@
 """The running digest of the applied entries and their outcomes, by which nodes compare their states."""
 
+import itertools
 from collections import OrderedDict
 from collections.abc import Sequence
 
 import blake3
 import msgspec
 
+from fedkin.ledger.client_view import Client
 from fedkin.ledger.outcomes import Outcome, Verdict
-from fedkin.ledger.records import CopiedModelsRecord, Entry, ExtensionRecord, FenceRecord, RenewalRecord
+from fedkin.ledger.records import (
+    CopiedModelsRecord,
+    Entry,
+    ExtensionRecord,
+    FenceRecord,
+    LevelRecord,
+    RenewalRecord,
+)
 from fedkin.ledger.state import ClusterState, LedgerState
 
 _FIRST_FORMAT_VERSION = 4
@@ -20,6 +29,9 @@ _STATE_DIGEST_BYTES = 32
 _MAX_RECENT_COUNT = 16_384
 _HASH_STEP_BYTES = 1024
 """From 2,048 bytes on, `blake3` releases the GIL, for which the event loop would then wait."""
+_CLIENT_COLUMNS = ("last_sequence", "erased_sequence", "base_version", "min_base_version", "has_erased_input")
+_UPLOAD_COLUMNS = ("upload_id", "sequence", "round_id", "digest")
+_MODEL_COLUMNS = ("version", "own_upload_id", "neighbor_count", "digest")
 
 _DescribedRecord = FenceRecord | CopiedModelsRecord | ExtensionRecord | RenewalRecord
 """Their outcomes do not show what they write. No entry before version 7 has one."""
@@ -31,11 +43,17 @@ class RecentDigests:
     def __init__(self) -> None:
         self._by_position: OrderedDict[int, bytes] = OrderedDict()
 
-    def add_entry(self, state: LedgerState, entry: Entry, outcomes: Sequence[Outcome]) -> None:
+    def add_entry(
+        self,
+        state: LedgerState,
+        entry: Entry,
+        outcomes: Sequence[Outcome],
+        changed_clients: Sequence[Client] = (),
+    ) -> None:
         """Advance `state.cluster.digest` past `entry`, which was just applied.
 
         It covers what clients can observe and later entries depend on. A change to this list needs a new
-        version of the log entries.
+        level. `changed_clients` are those that a record has changed outside a round, sorted by federation.
         """
         cluster = state.cluster
         if entry.format_version >= _FIRST_STATE_FORMAT_VERSION and not has_state_digest(cluster):
@@ -56,6 +74,8 @@ class RecentDigests:
                 for record, outcome in zip(entry.records, outcomes, strict=True)
                 if isinstance(record, _DescribedRecord) and outcome.verdict is Verdict.APPLIED
             ]
+            if cluster.level >= 2:
+                written += _hash_changed_clients(state, entry, outcomes, changed_clients)
             counters = (cluster.position, cluster.last_upload_id, cluster.attempt_horizon)
             data = msgspec.msgpack.encode((cluster.digest, entry.batch_id, counters, results, *written))
             hasher = blake3.blake3()
@@ -90,6 +110,36 @@ def _describe_written_state(state: LedgerState, record: _DescribedRecord) -> obj
         job and (job.generation, job.pending_count),
         [(each.token_hash, each.version, each.min_base_version, each.partition) for each in clients],
     )
+
+
+def _hash_changed_clients(
+    state: LedgerState, entry: Entry, outcomes: Sequence[Outcome], changed_clients: Sequence[Client]
+) -> list[bytes]:
+    """A finalization covers all clients, since nodes of two releases have applied the entries before it."""
+    if any(
+        isinstance(record, LevelRecord) and outcome.verdict is Verdict.APPLIED
+        for record, outcome in zip(entry.records, outcomes, strict=True)
+    ):
+        federations = (each for _, each in sorted(state.federations.items()))
+        groups = [each.clients_by_index for each in federations if each.lifecycle.phase != "importing"]
+    else:
+        groups = [list(group) for _, group in itertools.groupby(changed_clients, lambda each: each.table)]
+    return [_hash_clients(clients) for clients in groups if clients]
+
+
+def _hash_clients(clients: Sequence[Client]) -> bytes:
+    """`clients` belong to one federation."""
+    names = [(each.client_id, each.stored_token_hash, each.stored_partition) for each in clients]
+    hasher = blake3.blake3(msgspec.msgpack.encode(names))
+    rows = clients[0].table.rows[[each.index for each in clients]]
+    for part, columns in (
+        (rows, _CLIENT_COLUMNS),
+        (rows["upload"], _UPLOAD_COLUMNS),
+        (rows["model"], _MODEL_COLUMNS),
+    ):
+        for column in columns:
+            hasher.update(part[column].tobytes())
+    return hasher.digest(_DIGEST_BYTES)
 
 
 def _compute_state_digest(state: LedgerState) -> bytes:

@@ -163,7 +163,8 @@ class Ledger:
             if outcome.needs_reset:
                 self._listener.handle_reset()
             outcomes.append(outcome)
-        self.recent_digests.add_entry(self._replica.state, entry, outcomes)
+        changed_clients = self._replica.machine.changes.pop_unhashed_clients()
+        self.recent_digests.add_entry(self._replica.state, entry, outcomes, changed_clients)
         check_level(self._replica.state.cluster.level)
         self._listener.handle_entry_end()
         self.appender.resolve_batch(entry.batch_id, outcomes)

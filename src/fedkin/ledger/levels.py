@@ -19,7 +19,7 @@ class Formats(NamedTuple):
 
 
 RELEASE = importlib.metadata.version("fedkin")
-FORMATS_BY_LEVEL = {1: Formats(log_entry=7, ledger_file=8)}
+FORMATS_BY_LEVEL = {1: Formats(log_entry=7, ledger_file=8), 2: Formats(log_entry=8, ledger_file=9)}
 MAX_LEVEL = max(FORMATS_BY_LEVEL)
 MIN_LEVEL = max(1, MAX_LEVEL - 1)
 

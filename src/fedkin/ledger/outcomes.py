@@ -79,6 +79,8 @@ class Changes:
     """The stored rows of these names belong to deleted federations."""
     audit_entry_ids: set[int] = field(default_factory=set)
     """Added, updated or removed."""
+    unhashed_clients: dict[tuple[int, int], Client] = field(default_factory=dict)
+    """By federation id and index, those of `clients` that the ledger's digest does not cover yet."""
 
     def start_import(self, name: str) -> None:
         """Discard the changes of a deleted federation of the same name."""
@@ -104,6 +106,11 @@ class Changes:
     def mark_client_changed(self, federation: Federation, client: Client, position: int) -> None:
         client.changed_round_id = federation.get_round_id(position)
         self.clients[federation.name, client.index] = client
+        self.unhashed_clients[federation.federation_id, client.index] = client
+
+    def pop_unhashed_clients(self) -> list[Client]:
+        clients, self.unhashed_clients = self.unhashed_clients, {}
+        return [clients[key] for key in sorted(clients)]
 
     def count_uploads(self) -> int:
         return (
