@@ -1,6 +1,7 @@
 # Every target sets up what it needs inside this directory: .venv, and .tools for programs that PATH lacks.
 
 PYTHON ?= python3
+NEWEST_PYTHON := 3.15
 # One more worker than cores, because cluster tests often wait. Beyond 20, the longest tests set the time.
 PYTEST_ARGS ?= -n $(shell expr $$(env -u OMP_NUM_THREADS nproc) + 1) --maxprocesses 20 --dist worksteal
 INSTALLED := .venv/installed
@@ -11,7 +12,7 @@ export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/etcd/usr/bin:$(PATH)
 # The tests start hundreds of processes, each of which would compile the package again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-lowest lint install lock
+.PHONY: demo test test-newest test-lowest lint install lock
 
 # Without etcd the demo runs one node and says so.
 demo: $(INSTALLED)
@@ -21,6 +22,16 @@ demo: $(INSTALLED)
 test: install
 	-scripts/unpack_tool.sh chromium
 	if [ -f .tools/chromium/environment ]; then . .tools/chromium/environment; fi; .venv/bin/pytest $(PYTEST_ARGS)
+
+# Needs uv and micromamba. It runs the tests that depend on the versions of Python and SQLite.
+test-newest:
+	scripts/unpack_tool.sh etcd
+	micromamba create --yes --quiet --prefix $(CURDIR)/.tools/newest --override-channels --channel conda-forge \
+		python=$(NEWEST_PYTHON) libsqlite
+	uv pip install --quiet --python .tools/newest/bin/python --no-deps --requirement requirements-newest.lock \
+		--editable .
+	.tools/newest/bin/fedkin compile
+	.tools/newest/bin/pytest -n 3 -p no:cacheprovider tests/test_runtime_versions.py tests/ledger/test_integrity.py
 
 # Needs uv. It runs the tests with the lowest versions that pyproject.toml permits.
 test-lowest:
@@ -45,6 +56,8 @@ install: $(INSTALLED)
 lock:
 	uv pip compile --quiet --universal --python-version 3.11 --extra all --group dev \
 		--custom-compile-command "make lock" --output-file requirements.lock pyproject.toml
+	uv pip compile --quiet --python-version $(NEWEST_PYTHON) --extra server --group pytest --no-annotate \
+		--custom-compile-command "make lock" --output-file requirements-newest.lock pyproject.toml
 
 .venv/bin/pip:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \

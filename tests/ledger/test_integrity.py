@@ -89,7 +89,7 @@ def test_copy_whose_pages_date_from_different_times_is_replaced():
 
 
 def test_deeply_nested_entry_or_row_is_invalid():
-    nested = msgspec.Raw(b"\x91" * 5000 + b"\xc0")
+    nested = msgspec.Raw(b"\x91" * 10**6 + b"\xc0")
     with pytest.raises(ValueError, match="nested too deeply"):
         decode_entry(msgspec.msgpack.encode([FORMAT_VERSION, b"", [], nested]))
     row = msgspec.msgpack.encode([*msgspec.structs.astuple(ClientRow("a", 0, None, 1)), nested])

@@ -19,7 +19,7 @@ from fedkin.ledger.history.store import View
 from fedkin.ledger.history.transfer import HistoryGap, HistoryListing
 from fedkin.ledger.replica import Replica
 from fedkin.protocol.errors import UnavailableError
-from fedkin.protocol.files import create_directory, open_descriptor, sync_path
+from fedkin.protocol.files import create_directory, list_paths, open_descriptor, sync_path
 from fedkin.protocol.schema import Bytes
 
 INCOMING_DIRECTORY_NAME = "incoming"
@@ -163,7 +163,7 @@ class HistoryExchange:
 
     async def _keep_received_files(self, names: set[str]) -> None:
         def remove_files() -> None:
-            for path in self._directory.glob("*"):
+            for path in list_paths(self._directory):
                 if path.name not in names:
                     path.unlink()
 

@@ -1,6 +1,7 @@
 """Durable file writes."""
 
 import errno
+import fnmatch
 import functools
 import glob
 import os
@@ -66,12 +67,20 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(directory.parent)
 
 
+def list_paths(directory: Path, pattern: str = "*") -> list[Path]:
+    """A missing `directory` is empty. Raises other errors, which `Path.glob` hides from Python 3.12 on."""
+    try:
+        return [directory / name for name in fnmatch.filter(os.listdir(directory), pattern)]
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
 def remove_temporary_files(directory: Path, name: str | None = None) -> None:
     """Delete what killed `write_atomically` calls left of the file `name`, or of every file.
 
     The caller must be the only writer of those files.
     """
-    for path in directory.glob(f".{glob.escape(name) if name else '*'}.????????.tmp"):
+    for path in list_paths(directory, f".{glob.escape(name) if name else '*'}.????????.tmp"):
         path.unlink()
 
 

@@ -16,6 +16,7 @@ from urllib.parse import quote, unquote_to_bytes, urlsplit
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.names import DECLINABLE_PROTOCOL
 from fedkin.protocol.pacing import format_federation_protocol
+from fedkin.protocol.trust import create_verifying_context
 
 AVOID_DURATION_S = 30.0
 # The credentials end at the last '@', since users do not escape the '/', '#' or '@' in their passwords.
@@ -123,7 +124,7 @@ def create_tls_context(
     federation: str | None = None,
 ) -> ssl.SSLContext:
     try:
-        context = ssl.create_default_context(cadata=ca_certificate)
+        context = create_verifying_context(ca_certificate)
     except (ssl.SSLError, ValueError, TypeError) as error:
         raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from error
     if group:

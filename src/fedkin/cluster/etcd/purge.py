@@ -13,7 +13,7 @@ from fedkin.cluster.etcd.maintenance import DEFRAGMENT_TIMEOUT_S
 from fedkin.cluster.etcd.process import connect_to_members, get_member_directory
 from fedkin.ledger.etcd.connection import EtcdConnection, EtcdError
 from fedkin.ledger.etcd.log import is_trimmed
-from fedkin.protocol.files import sync_directory
+from fedkin.protocol.files import list_paths, sync_directory
 
 _KEPT_WAL_COUNT = 2
 # Raft keeps its last 7,000 entries in memory, so larger requests would need more than 224 MiB.
@@ -22,7 +22,7 @@ _FILLERS_PER_STEP = 32
 _STEP_INTERVAL_S = 0.25
 """For a node alone, so that the log gets 4 MiB a second. Up to four nodes share this rate."""
 _POLL_INTERVAL_S = 1.0
-_LEFTOVER_PATTERNS = ("wal/*.broken", "snap/tmp*", "snap/*.snap.db", "snap/db.tmp*")
+_LEFTOVER_PATTERNS = (("wal", "*.broken"), ("snap", "tmp*"), ("snap", "*.snap.db"), ("snap", "db.tmp*"))
 """The copy of a repaired log file, and whole databases from an interrupted snapshot or defragmentation."""
 # etcd deletes compacted revisions in the background, and the members must not pause together.
 _DEFRAGMENT_DELAY_S = 2.0
@@ -59,7 +59,7 @@ async def _replace_wal_files(config: NodeConfig, connection: EtcdConnection) -> 
 
 def _list_leftover_files(directory: Path) -> list[Path]:
     """None of them is still in use once the member has replaced its log files and its database."""
-    return [path for pattern in _LEFTOVER_PATTERNS for path in directory.glob(pattern)]
+    return [path for name, pattern in _LEFTOVER_PATTERNS for path in list_paths(directory / name, pattern)]
 
 
 def _remove_files(paths: list[Path]) -> None:
@@ -69,4 +69,4 @@ def _remove_files(paths: list[Path]) -> None:
 
 
 def _list_wal_files(directory: Path) -> set[Path]:
-    return set(directory.glob("*.wal"))
+    return set(list_paths(directory, "*.wal"))

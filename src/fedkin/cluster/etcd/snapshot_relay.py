@@ -23,6 +23,7 @@ from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.cluster.etcd.wal import read_raft_state
 from fedkin.cluster.network.peers import GenerationPeers, PeerError
 from fedkin.ledger.etcd.messages import RaftMessage, SnapshotFile
+from fedkin.protocol.files import list_paths
 
 _SNAPSHOT_MESSAGE_TYPE = 7
 _REQUEST_INTERVAL_S = 3.0
@@ -99,7 +100,7 @@ class SnapshotRelay:
 
     def _find_snapshot_file(self) -> Path | None:
         """Its name is its term and its index."""
-        return max((self._directory / "snap").glob("*-*.snap"), default=None)
+        return max(list_paths(self._directory / "snap", "*-*.snap"), default=None)
 
     def _create_message(self, request: SendRaftSnapshot) -> bytes | None:
         """Return None unless the receiver lacks the last snapshot, and the local member may be the leader.

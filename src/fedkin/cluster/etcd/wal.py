@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from google.protobuf.message import DecodeError
 
 from fedkin.ledger.etcd.messages import WAL_PAYLOAD_TYPES, WalRecord
+from fedkin.protocol.files import list_paths
 
 METADATA_TYPE, ENTRY_TYPE, HARD_STATE_TYPE, CRC_TYPE, SNAPSHOT_TYPE = range(1, 6)
 FRAME_HEADER_BYTES = 8
@@ -28,7 +29,7 @@ class RaftState(NamedTuple):
 
 
 def list_segments(member_directory: Path) -> list[Path]:
-    return sorted((member_directory / "wal").glob("*.wal"))
+    return sorted(list_paths(member_directory / "wal", "*.wal"))
 
 
 def read_log_end(member_directory: Path) -> RaftLogEnd | None:

@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 import os
-import ssl
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -27,6 +26,7 @@ from fedkin.cluster.local.node_process import (
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.object_store import normalize_store_url
 from fedkin.protocol.errors import ConfigurationError, FedkinError
+from fedkin.protocol.trust import create_verifying_context
 
 _READY_TIMEOUT_S = 120.0
 _COMPILE_TIMEOUT_S = 180.0
@@ -94,7 +94,7 @@ class LocalNodes:
         self.archive = self.configs[0].archive
         self.admin_token: str = admin_fields["admin_token"]
         self.ca_certificate: str | None = admin_fields.get("ca_certificate")
-        self._ssl_context = ssl.create_default_context(cadata=self.ca_certificate) if tls else None
+        self._ssl_context = create_verifying_context(self.ca_certificate) if tls else None
 
     def __enter__(self) -> Self:
         try:

@@ -35,6 +35,8 @@ def verify_schema(connection: sqlite3.Connection, schema: str) -> None:
 
 def verify_pages(connection: sqlite3.Connection) -> None:
     """Read the whole file, and compare each index with its table."""
-    ((result,),) = connection.execute("SELECT CAST(integrity_check AS BLOB) FROM pragma_integrity_check(1)")
+    # From SQLite 3.46 on, an argument of this function names a table, even if it is a number.
+    query = "SELECT CAST(integrity_check AS BLOB) FROM pragma_integrity_check LIMIT 1"
+    ((result,),) = connection.execute(query)
     if result != b"ok":
         raise InvalidPageError(f"integrity_check reports: {result.decode(errors='replace')}")

@@ -19,7 +19,7 @@ from fedkin.ledger.history.rows import Batch, Integers, Rows, Table
 from fedkin.ledger.history.sources import Source
 from fedkin.ledger.history.tail import Chunk, ChunkSource, add_chunk
 from fedkin.ledger.history.update import HistoryUpdate
-from fedkin.protocol.files import create_directory, sync_directory
+from fedkin.protocol.files import create_directory, list_paths, sync_directory
 
 ResultT = TypeVar("ResultT")
 
@@ -228,7 +228,7 @@ class HistoryStore:
                 }
                 if self.view.earlier_history:
                     names.add(self.view.earlier_history.path.name)
-                paths = [path for path in self.directory.glob("*") if path.name not in names]
+                paths = [path for path in list_paths(self.directory) if path.name not in names]
                 self.has_unlisted_files = False
             try:
                 for path in filter(Path.is_file, paths):

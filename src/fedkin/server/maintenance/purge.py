@@ -12,7 +12,7 @@ import structlog
 from fedkin.cluster.membership.log_chain import LogChain
 from fedkin.ledger.database.damage import QUARANTINE_DIRECTORY_NAME
 from fedkin.ledger.log.interface import LogUnavailableError
-from fedkin.protocol.files import sync_directory, write_atomically
+from fedkin.protocol.files import list_paths, sync_directory, write_atomically
 from fedkin.protocol.messages import PurgeState
 from fedkin.server.state.context import NodeContext
 
@@ -109,13 +109,13 @@ class Purge:
 
 async def _wait_for_snapshots(directory: Path) -> None:
     """A transfer that began before the erasure has the erased rows. Its files are deleted when it ends."""
-    paths = set(directory.glob("*"))
-    while paths := set(filter(Path.exists, paths)):
+    paths = set(list_paths(directory))
+    while paths := paths.intersection(list_paths(directory)):
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
 def _remove_quarantine(directory: Path) -> None:
-    if directory.exists():
+    if directory in list_paths(directory.parent):
         shutil.rmtree(directory)
     sync_directory(directory.parent)
 
