@@ -62,7 +62,7 @@ def run_restore(node_count: int, archive: Path, name: str, timeout_s: float = ma
         started_at = time.monotonic()
         restore_from_archive(cluster.admin, name)
         print(f"Restored after {time.monotonic() - started_at:.1f} s")
-        cluster.admin.resume_federation(name, confirm=name)
+        cluster.admin.resume_federation(name, confirm=name, take_over=True)
         print(f"Resumed after {time.monotonic() - started_at:.1f} s")
         while (
             cursor := cluster.admin.get_phase(name).backfill

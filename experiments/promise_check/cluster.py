@@ -32,6 +32,8 @@ class Cluster:
         self.admin_path, self._processes, self._disks = directory / "admin.toml", {}, {}
         hosts = [f"127.0.0.1:{first_port + 4 * index}" for index in self.nodes]
         arguments = ("--directory", directory, "--tls", *init_options)
+        if not (environment or {"--archive", "--replaces"}.intersection(init_options)):
+            arguments += ("--no-archive",)  # An earlier release has no such option.
         run_fedkin("cluster", "init", *hosts, *arguments, environment=environment)
         self.endpoints = tomllib.loads(self.admin_path.read_text())["endpoints"]
         for index in self.nodes:

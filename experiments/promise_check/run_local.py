@@ -191,7 +191,9 @@ def run_restore(run, options):
             run_fedkin(
                 "federation", "restore", lost.directory / f"{name}.backup", "--admin-file", new.admin_path
             )
-            run_fedkin("federation", "resume", name, "--confirm", name, "--admin-file", new.admin_path)
+            run_fedkin(
+                "federation", "resume", name, "--take-over", "--confirm", name, "--admin-file", new.admin_path
+            )
 
 
 def run_site_loss(run, options):
@@ -209,7 +211,9 @@ def run_site_loss(run, options):
         new.wait_until_ready()
         for name in options.recorders:
             run_fedkin("federation", "restore", "--from-archive", name, "--admin-file", new.admin_path)
-            run_fedkin("federation", "resume", name, "--confirm", name, "--admin-file", new.admin_path)
+            run_fedkin(
+                "federation", "resume", name, "--take-over", "--confirm", name, "--admin-file", new.admin_path
+            )
 
 
 SCENARIOS = {

@@ -27,7 +27,7 @@ def test_init_stores_an_absolute_path_which_a_replacement_inherits(tmp_path, mon
 
 
 def test_mount_of_other_machines_is_not_created_on_the_workstation(tmp_path):
-    assert "no archive" in run_command("init", "node.example", "--directory", tmp_path)
+    assert "no archive" in run_command("init", "node.example", "--directory", tmp_path, "--no-archive")
     assert "unchecked" in run_command("archive", "set", tmp_path / "mount", "--directory", tmp_path)
     assert get_archive_url(tmp_path) == str(tmp_path / "mount")
     assert not (tmp_path / "mount").exists()

@@ -19,7 +19,7 @@ def create_legacy_federation(cluster, path):
     definition, *frames = read_backup(path)
     write_backup(path, [replace(definition, origin_id=""), *frames])
     transfer.restore_federation(cluster.admin, path, replaces=True)
-    assert resume_federation(cluster).status == 200
+    assert resume_federation(cluster, trusts_credentials=True).status == 200
     return clients
 
 

@@ -127,7 +127,9 @@ def test_owner_that_was_cut_off_from_the_archive_is_fenced_when_it_returns(tmp_p
         with restore_backup(tmp_path / "backup", tmp_path / "archive") as restored:
             with unmount_archive(owner):
                 assert revoke_client(owner, "a").status == 202
+                owner.pause_node(0)  # It does not answer the probe, as across a partition.
                 assert resume_federation(restored).status == 200
+                owner.resume_node(0)
                 assert revoke_client(restored, "b").status == 204
             wait_until(lambda: get_cluster_status(owner)["fenced_federations"], "the old owner is fenced")
             assert get_read_status(restored, clients[2]) == 200

@@ -82,7 +82,7 @@ def test_running_client_accepts_more_nodes_after_a_restore(tmp_path):
         run_command(cluster, "federation", "backup", "chain", tmp_path / "chain.backup")
         replace_by_empty_cluster(cluster)
         run_command(cluster, "federation", "restore", tmp_path / "chain.backup")
-        run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+        run_command(cluster, "federation", "resume", "chain", "--take-over", "--confirm", "chain")
         client.sync(create_parameters(2))
         assert client.transport._learned.node_count == MAX_NODE_COUNT
 

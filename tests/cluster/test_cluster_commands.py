@@ -39,7 +39,9 @@ def read_host_names(directory: Path, node_index: int) -> list[str]:
 
 
 def test_init_turns_tls_on_and_keeps_secrets_private(tmp_path):
-    output = run_command("init", *HOSTS, "--directory", tmp_path, "--load-balancer", "https://fleet.example")
+    output = run_command(
+        "init", "--no-archive", *HOSTS, "--directory", tmp_path, "--load-balancer", "https://fleet.example"
+    )
     files = ClusterDirectory(tmp_path)
     configs, admin = files.load_configs(), files.load_admin_file()
     assert [configs[0].get_endpoint(index) for index in range(3)] == [
@@ -53,7 +55,9 @@ def test_init_turns_tls_on_and_keeps_secrets_private(tmp_path):
     node_files = "".join(path.read_text() for path in tmp_path.glob("node-*/*"))
     assert admin["admin_token"] not in output + node_files
     assert (tmp_path / "ca-key.pem").read_text() not in node_files
-    assert "already holds a cluster" in run_command("init", *HOSTS, "--directory", tmp_path, exit_code=1)
+    assert "already holds a cluster" in run_command(
+        "init", "--no-archive", *HOSTS, "--directory", tmp_path, exit_code=1
+    )
     assert files.load_admin_file() == admin
 
 
@@ -78,7 +82,7 @@ def test_init_turns_tls_on_and_keeps_secrets_private(tmp_path):
 )
 def test_init_names_bad_input_and_writes_nothing(tmp_path, arguments, message):
     result = CliRunner().invoke(
-        main, ["cluster", "init", *arguments, "--directory", tmp_path], catch_exceptions=False
+        main, ["cluster", "init", "--no-archive", *arguments, "--directory", tmp_path], catch_exceptions=False
     )
     assert result.exit_code != 0
     assert message in result.output
@@ -87,7 +91,7 @@ def test_init_names_bad_input_and_writes_nothing(tmp_path, arguments, message):
 
 @pytest.mark.parametrize("change", [{"host": "192.0.2.1"}, {"listen_host": "0.0.0.0"}])
 def test_a_configuration_beyond_loopback_without_tls_is_refused(tmp_path, change):
-    run_command("init", "127.0.0.1", "--directory", tmp_path)
+    run_command("init", "--no-archive", "127.0.0.1", "--directory", tmp_path)
     path = tmp_path / "node-0" / "node.toml"
     text = path.read_text().replace("127.0.0.1", change.get("host", "127.0.0.1"))
     path.write_text(f'listen_host = "{change.get("listen_host", "127.0.0.1")}"\n{text}')
@@ -96,14 +100,14 @@ def test_a_configuration_beyond_loopback_without_tls_is_refused(tmp_path, change
 
 
 def test_bootstrap_refuses_a_directory_with_data(tmp_path):
-    run_command("init", "127.0.0.1", "--directory", tmp_path)
+    run_command("init", "--no-archive", "127.0.0.1", "--directory", tmp_path)
     arguments = ["bootstrap", "--config", tmp_path / "node-0" / "node.toml"]
     run_command(*arguments)
     assert "is not empty" in run_command(*arguments, exit_code=1)
 
 
 def test_renew_and_move_keep_the_ca_and_the_extra_names(tmp_path):
-    run_command("init", *HOSTS, "--directory", tmp_path, "--extra-name", "old.example")
+    run_command("init", "--no-archive", *HOSTS, "--directory", tmp_path, "--extra-name", "old.example")
     authority, key = (tmp_path / "ca.pem").read_text(), (tmp_path / "node-0" / "key.pem").read_text()
     run_command("renew", "--directory", tmp_path, "--extra-name", "new.example")
     run_command("move", 1, "b.example:8000", "--directory", tmp_path)

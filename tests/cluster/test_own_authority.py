@@ -30,7 +30,7 @@ def ca_directory(tmp_path_factory):
 
 def initialize_cluster(directory, ca_path, key_path):
     options = ["--directory", directory, "--ca-file", ca_path, "--ca-key-file", key_path]
-    return CliRunner().invoke(main, ["cluster", "init", "127.0.0.1", *map(str, options)])
+    return CliRunner().invoke(main, ["cluster", "init", "--no-archive", "127.0.0.1", *map(str, options)])
 
 
 @pytest.mark.parametrize(

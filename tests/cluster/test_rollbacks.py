@@ -54,7 +54,7 @@ def test_client_that_has_received_a_lost_version_gets_it_for_no_other_model(tmp_
         assert other_client.sync(create_parameters(4, size=4)).version == 1
 
         cluster.admin.suspend_federation("chain")
-        cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=True)
+        cluster.admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
         assert client.sync(create_parameters(3, size=4)).version > lost_version
 
 

@@ -138,7 +138,7 @@ def test_backups_restore_with_the_later_revocation(release, directory, syncs):
             shutil.copy(directory / "admin.changes.jsonl", cluster.directory)
         for federation in ENCODINGS:
             run_command(cluster, "federation", "restore", directory / f"{federation}.backup")
-            arguments = "federation", "resume", federation, "--confirm", federation
+            arguments = "federation", "resume", federation, "--take-over", "--confirm", federation
             assert f"revoked: {REVOKED_ID}" in run_command(cluster, *arguments, exit_code=1)
             run_command(cluster, *arguments, "--trust-credentials")
             included = [sync for sync in syncs[federation] if sync.receipt.sequence <= BACKUP_SEQUENCE]

@@ -31,7 +31,7 @@ def test_replacing_restore_keeps_later_shapes_and_changes_no_version_0(
     shapes = admin.get_federation(name).list_shapes()
     for _ in range(2):  # The second backup has the clients that the first one lacks.
         assert "extend" not in run_command(single_node, "federation", "restore", str(path), "--replace")
-        run_command(single_node, "federation", "resume", name, "--confirm", name)
+        run_command(single_node, "federation", "resume", name, "--take-over", "--confirm", name)
         assert admin.get_federation(name).list_shapes() == shapes
         for client_id, shape_index in shape_indexes.items():
             if client_id in "xyz":
@@ -59,6 +59,6 @@ def test_restore_without_the_federation_names_the_lost_extensions(create_federat
         assert "lacks 2 extensions" in run_command(cluster, "federation", "restore", str(path))
         for shape_index in (1, 2):
             admin.extend_federation(name, create_parameters(shape_index))
-        arguments = "resume", name, "--confirm", name, "--undelete", "--trust-credentials"
+        arguments = "resume", name, "--take-over", "--confirm", name, "--undelete", "--trust-credentials"
         assert "extension" not in run_command(cluster, "federation", *arguments)
         check_model(admin, name, "a", client.sync(create_parameters(2, 2)), 2)

@@ -48,6 +48,6 @@ def test_power_loss_after_a_start_from_unsynced_copies_loses_no_upload(tmp_path,
             cluster.start_node(index, wait=False)
         cluster.wait_until_ready()
 
-        cluster.admin.resume_federation("chain", confirm="chain")
+        cluster.admin.resume_federation("chain", confirm="chain", take_over=True)
         with cluster.create_client("chain", "store") as client:
             np.testing.assert_equal(dict(client.get_model().parameters), dict(expected_model.parameters))

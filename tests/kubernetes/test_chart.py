@@ -43,12 +43,12 @@ def run_command(directory, *arguments, exit_code=0, standard_input=None):
     ],
 )
 def test_cluster_that_the_chart_cannot_run_is_refused(tmp_path, arguments, expected_error):
-    run_command(tmp_path, "init", *arguments)
+    run_command(tmp_path, "init", "--no-archive", *arguments)
     assert expected_error in run_command(tmp_path, "kubernetes", exit_code=1)
 
 
 def test_founders_are_recorded_once_and_only_with_one_id_for_each_node(tmp_path):
-    run_command(tmp_path, "init", *HOSTS, *LOAD_BALANCER)
+    run_command(tmp_path, "init", "--no-archive", *HOSTS, *LOAD_BALANCER)
     cluster_id = tomllib.loads((tmp_path / "node-0/node.toml").read_text())["cluster_id"]
     first, second = ([f"founder-{cluster_id}-{index}-{digit * 32}" for index in range(3)] for digit in "ab")
     foreign = [each.replace(cluster_id, "0" * 16) for each in first]
@@ -69,7 +69,7 @@ class Release:
         self.pods = [Pod(self.server, index, addresses, directory, stack) for index in range(3)]
         options = [f"--extra-name={address}" for address in addresses]
         options.append(f"--load-balancer=https://{addresses[0]}:{PORT}")
-        run_command(self.directory, "init", *(f"{host}:{PORT}" for host in HOSTS), *options)
+        run_command(self.directory, "init", "--no-archive", *(f"{host}:{PORT}" for host in HOSTS), *options)
         metadata = {"name": "retail", "labels": {"pod-security.kubernetes.io/enforce": "restricted"}}
         self.server.send_object("POST", "/api/v1/namespaces", {"metadata": metadata})
         self.server.send_object("POST", f"{CORE_PATH}/secrets", {"metadata": {"name": "demand"}})

@@ -30,7 +30,7 @@ def create_corrupt_backup(cluster, name, path):
 
 def restore_backup(cluster, name, path, *options):
     run_command(cluster, "federation", "restore", path, "--replace")
-    return run_command(cluster, "federation", "resume", name, "--confirm", name, *options)
+    return run_command(cluster, "federation", "resume", name, "--take-over", "--confirm", name, *options)
 
 
 @pytest.mark.parametrize("has_archive", [True, False])

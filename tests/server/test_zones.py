@@ -139,7 +139,11 @@ def test_move_keeps_the_zone_and_refuses_one_that_changes_the_slices(tmp_path):
         return [member.zone for member in ClusterDirectory(tmp_path).load_configs()[0].members]
 
     run_command(
-        "init", *(f"[::{9 + node}]:443@{zone}" for node, zone in enumerate(ZONES)), "--directory", tmp_path
+        "init",
+        "--no-archive",
+        *(f"[::{9 + node}]:443@{zone}" for node, zone in enumerate(ZONES)),
+        "--directory",
+        tmp_path,
     )
     run_command("move", 0, "new.example", "--directory", tmp_path)
     assert "hold the slices" in run_command("move", 0, "new.example@b", "--directory", tmp_path, exit_code=1)

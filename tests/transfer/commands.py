@@ -38,6 +38,8 @@ def restart_nodes(cluster):
 
 
 def resume_federation(cluster, name, *options, exit_code=0):
+    """Unless it is a rehearsal, the operator states that any previous owner is stopped."""
+    options += ("--take-over",) * ("--rehearsal" not in options)
     return run_command(
         cluster, "federation", "resume", name, "--confirm", name, *options, exit_code=exit_code
     )

@@ -309,7 +309,9 @@ class Operator:
         if self.generator.random() < 0.3 and self.production.admin.find_client(NAME, client_id):
             self.change_credential(client_id)
         self.run_interrupted(
-            self.production, lambda admin: admin.resume_federation(NAME, confirm=NAME, **options), b"POST"
+            self.production,
+            lambda admin: admin.resume_federation(NAME, confirm=NAME, take_over=True, **options),
+            b"POST",
         )
 
     def check_no_token_works(self, cluster):

@@ -31,7 +31,7 @@ def backup(tmp_path_factory):
 def restore_until_it_serves(cluster, path):
     with InterruptingAdmin(cluster, b"suspended") as admin, pytest.raises(Interruption):
         transfer.restore_federation(admin, path)
-    cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=True)
+    cluster.admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
 
 
 def check_service_without_history(cluster, client):
@@ -77,7 +77,7 @@ def test_move_serves_first_and_its_source_stays_until_the_backfill_ends(backup):
     with LocalCluster(1) as source, LocalCluster(1) as destination:
         create_long_history(destination, "other", sync_count=1)  # So that the ids get an offset.
         transfer.restore_federation(source.admin, path)
-        source.admin.resume_federation("chain", confirm="chain", trust_credentials=True)
+        source.admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
         move_until(source, destination, b"export/pages", b"")
         assert sync_client(open_client(source, clients[1]), SYNC_COUNT + 1).status == 200
         move_until(source, destination, b"export/backfill", b"")
@@ -96,7 +96,7 @@ def test_backfill_of_a_truncated_file_can_be_abandoned(backup, tmp_path):
     (truncated_path := tmp_path / "truncated").write_bytes(path.read_bytes()[: path.stat().st_size // 2])
     with LocalCluster(1) as cluster:
         assert "truncated" in run_command(cluster, "federation", "restore", truncated_path, exit_code=1)
-        cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=True)
+        cluster.admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
         run_command(cluster, "federation", "abandon-backfill", "chain", "--confirm", "chain")
         client = open_client(cluster, clients[0])
         assert [client.send("GET", each).status for each in ("/model", "/models/1/lineage")] == [200, 410]

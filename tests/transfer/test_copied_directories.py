@@ -56,7 +56,7 @@ def test_cluster_from_copied_directories_admits_no_revoked_token_or_deleted_fede
         for client in (revoked, member):
             with pytest.raises(FedkinError, match="suspended"):
                 sync(client, 3)
-        run_command(cluster, "federation", "resume", "chain", input_text="chain\n")
+        run_command(cluster, "federation", "resume", "chain", "--take-over", input_text="chain\n")
         assert sync(cluster.create_client("chain", "store"), 4).version > 3
         restart_nodes(cluster)
         assert [each.phase for each in cluster.admin.list_federations()] == ["active", "suspended"]

@@ -42,7 +42,7 @@ def test_load_balancer_that_still_leads_to_the_old_cluster_is_named(tmp_path):
         )
         assert f"{old.endpoints[0]} may lead to another cluster" in output and "load balancer" in output
 
-        run_command(None, *arguments, "--directory", tmp_path / "new-ca")
+        run_command(None, *arguments, "--directory", tmp_path / "new-ca", "--no-archive")
         with (
             AdminClient.from_file(tmp_path / "new-ca/admin.toml", timeout_s=2) as admin,
             pytest.raises(UnavailableError, match="may lead to another cluster"),

@@ -115,7 +115,9 @@ def test_source_never_continues_the_versions_of_a_destination_that_has_served(
     second.admin.delete_federation(name, confirm=name)
     assert "--cancel" in run_move(exit_code=1)
     assert "is suspended in the source" in run_move("--cancel")
-    assert "revoked: b" in run_command(first, "federation", "resume", name, "--confirm", name, "--undelete")
+    assert "revoked: b" in run_command(
+        first, "federation", "resume", name, "--take-over", "--confirm", name, "--undelete"
+    )
     assert first.admin.get_client_status(name, "a").version > 10**12
 
 
@@ -126,10 +128,10 @@ def test_one_cluster_takes_over_when_the_other_is_lost_after_the_hand_over(survi
         create_history(source, name)
         move_until(source, destination, b'"moved"', None, name)
         lost.kill_node(0)
-        assert "'suspend' it" in run_command(first, "federation", "resume", name, exit_code=1)
+        assert "'suspend' it" in run_command(first, "federation", "resume", name, "--take-over", exit_code=1)
         run_command(first, "federation", "suspend", name, input_text="no\n", exit_code=1)
         assert f"Suspended {name}" in run_command(first, "federation", "suspend", name, "--confirm", name)
-        arguments = ["federation", "resume", name, "--confirm", name]
+        arguments = ["federation", "resume", name, "--take-over", "--confirm", name]
         if survivor == "source":  # It cannot know whether the destination is lost, or what that has changed.
             assert "must not serve it any more" in run_command(first, *arguments, exit_code=1)
         run_command(first, *arguments, "--trust-credentials")  # The lost cluster had another archive.

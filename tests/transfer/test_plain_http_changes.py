@@ -108,7 +108,7 @@ def test_restore_keeps_the_changes(first, second, name, tmp_path):
         assert open_caller(first, name).send(*request).status < 300
     transfer.restore_federation(second.admin, tmp_path / "backup")
     first.admin.suspend_federation(name)
-    second.admin.resume_federation(name, confirm=name)
+    second.admin.resume_federation(name, confirm=name, take_over=True)
     assert get_client_states(second, name) == get_client_states(first, name)
     first.admin.delete_federation(name, confirm=name)
     get_status(first)

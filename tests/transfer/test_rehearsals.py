@@ -134,7 +134,9 @@ def test_rehearsal_from_copies_with_the_real_admin_file_erases_no_real_client(ha
         assert "SUSPENDED" not in get_status(cluster)
         replace_by_empty_cluster(cluster)
         transfer.restore_federation(cluster.admin, tmp_path / "backup")
-        cluster.admin.resume_federation("chain", confirm="chain", trust_credentials=not has_archive)
+        cluster.admin.resume_federation(
+            "chain", confirm="chain", take_over=True, trust_credentials=not has_archive
+        )
         assert get_client_states(cluster, "chain") == expected
 
 

@@ -68,8 +68,12 @@ def test_clients_continue_after_each_restore_of_an_old_backup(tmp_path):
                 clients["b"].get_model()
             assert "SUSPENDED: chain" in run_command(cluster, "cluster", "status")
             assert read_metrics(cluster)["fedkin_suspended_federations"] == 1
-            run_command(cluster, "federation", "resume", "chain", input_text="no\n", exit_code=1)
-            assert "revoked: b" in run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+            run_command(
+                cluster, "federation", "resume", "chain", "--take-over", input_text="no\n", exit_code=1
+            )
+            assert "revoked: b" in run_command(
+                cluster, "federation", "resume", "chain", "--take-over", "--confirm", "chain"
+            )
             assert "SUSPENDED" not in run_command(cluster, "cluster", "status")
             assert read_metrics(cluster)["fedkin_suspended_federations"] == 0
             with pytest.raises(AuthenticationError):
@@ -113,13 +117,16 @@ def test_restore_report_lists_a_skipped_sequence_that_was_used_after_the_backup(
         run_command(cluster, "federation", "backup", "chain", path)
         send_uploads(2, 4, 5)
         run_command(cluster, "federation", "restore", path, "--replace", input_text="chain\n")
-        run_command(cluster, "federation", "resume", "chain", "--confirm", "chain")
+        run_command(cluster, "federation", "resume", "chain", "--take-over", "--confirm", "chain")
         send_uploads(6)
         assert run_command(cluster, "federation", "restore-report", "chain").endswith(" 2, 4 to 5\n")
 
 
 def test_restore_after_a_deletion_repeats_the_archived_changes(tmp_path):
-    path, resume = tmp_path / "chain.backup", ("federation", "resume", "chain", "--confirm", "chain")
+    path, resume = (
+        tmp_path / "chain.backup",
+        ("federation", "resume", "chain", "--take-over", "--confirm", "chain"),
+    )
     with LocalCluster(3, tls=True) as cluster, AdminClient.from_file(cluster.admin_path) as admin:
         admin.create_federation("chain", WORKLOAD.initial_parameters)
         credentials = {
@@ -214,6 +221,14 @@ def test_upload_that_began_before_a_deletion_does_not_enter_the_restored_federat
         with client.start_upload(1, len(body)) as connection:
             cluster.admin.delete_federation("chain", confirm="chain")
             run_command(cluster, "federation", "restore", path)
-            run_command(cluster, "federation", "resume", "chain", "--trust-credentials", input_text="chain\n")
+            run_command(
+                cluster,
+                "federation",
+                "resume",
+                "chain",
+                "--take-over",
+                "--trust-credentials",
+                input_text="chain\n",
+            )
             connection.sendall(body)
             read_response(connection).assert_error(401, "authentication_failed", "was deleted")

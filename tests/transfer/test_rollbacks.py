@@ -1,8 +1,11 @@
 """A rollback of all disks is detected by the archive, or else by the state beside the admin file."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from fedkin.client import transfer
+from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import RawClient
 from tests.transfer.backups import create_history, sync_client
@@ -81,10 +84,12 @@ def test_enrollment_after_a_rollback_readmits_no_revoked_client(cluster, name, t
 def test_end_of_an_outdated_copy_hides_no_move(revert_cluster, end, cluster, second, name, tmp_path):
     transfer.move_federation(cluster.admin, second.admin, name, second.endpoints, None)
     revert_cluster(cluster, tmp_path / "snapshot")
-    cluster.admin.revoke_client(name, "a")
+    with pytest.raises(ConflictError, match="still valid there") if cluster.archive else nullcontext():
+        cluster.admin.revoke_client(name, "a")
     if end == "delete":
         cluster.admin.delete_federation(name, confirm=name)
     transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+    second.admin.suspend_federation(name)
     assert "has moved since" in resume_federation(cluster, name, "--undelete", exit_code=1)
 
 

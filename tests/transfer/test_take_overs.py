@@ -156,7 +156,7 @@ def test_concurrent_resumptions_have_one_winner(first, second, replacement, name
         transfer.restore_federation(cluster.admin, path)
     with ThreadPoolExecutor() as executor:
         results = [
-            executor.submit(each.admin.resume_federation, name, confirm=name)
+            executor.submit(each.admin.resume_federation, name, confirm=name, take_over=True)
             for each in (first, second, replacement)
         ]
     assert sorted(type(result.exception()).__name__ for result in results) == [
@@ -172,7 +172,10 @@ def test_erasure_after_the_confirmation_is_not_repeated_unseen(first, second, na
     transfer.restore_federation(second.admin, path)
     with pytest.raises(ConflictError):
         second.admin.resume_federation(
-            name, confirm=name, confirm_changes=lambda *_: first.admin.erase_client(name, "a", confirm="a")
+            name,
+            confirm=name,
+            take_over=True,
+            confirm_changes=lambda *_: first.admin.erase_client(name, "a", confirm="a"),
         )
     assert get_client_states(second, name)["a"][1]
     assert "erased: a" in resume_federation(second, name)

@@ -48,7 +48,15 @@ def test_resume_needs_trust_and_says_from_when_changes_are_unknown(
     def copy_saved_states():
         directory = tmp_path / "replacement"
         run_command(
-            None, "cluster", "init", "localhost", "--directory", directory, "--replaces", first.directory
+            None,
+            "cluster",
+            "init",
+            "--no-archive",
+            "localhost",
+            "--directory",
+            directory,
+            "--replaces",
+            first.directory,
         )
         shutil.copytree(
             directory / "admin.federations", second.directory / "admin.federations", dirs_exist_ok=True
@@ -69,7 +77,7 @@ def test_resume_needs_trust_and_says_from_when_changes_are_unknown(
     )
     assert "UTC are unknown: the cluster has no archive" in output and "--trust-credentials" in output
     with pytest.raises(ConflictError, match="stays suspended"):
-        second.admin.resume_federation(name, confirm=name)
+        second.admin.resume_federation(name, confirm=name, take_over=True)
     if not is_copy_current:
         run_command(second, "client", "erase", name, "a", "--confirm=a")
     resume_federation(second, name, "--trust-credentials")
@@ -256,7 +264,7 @@ def test_federations_without_an_origin_can_share_an_admin_path(tmp_path):
         with AdminClient.from_file(shutil.copy(production.admin_path, tmp_path)) as admin:
             transfer.back_up_federation(admin, "chain", tmp_path / "backup")
             transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
-            admin.resume_federation("chain", confirm="chain", trust_credentials=True)
+            admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
         assert get_client_states(production, "chain") == expected
 
 

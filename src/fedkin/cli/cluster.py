@@ -23,10 +23,15 @@ from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.founders import bootstrap_if_founder
 from fedkin.cluster.local.nodes import LocalNodes
 from fedkin.cluster.network.tls import read_authority
-from fedkin.cluster.provision import ClusterDirectory
+from fedkin.cluster.predecessor import NO_ARCHIVE_FILE_NAME, list_extra_names, select_inherited_settings
+from fedkin.cluster.provision import ClusterDirectory, write_secret
 from fedkin.object_store import normalize_store_url
 from fedkin.protocol.messages import MAX_NODE_COUNT
 
+_NO_ARCHIVE_COST = (
+    "so it has no continuous backup, a restore cannot know of all later revocations and erasures, and after "
+    "a rollback of all disks it accepts revoked tokens and uses versions again"
+)
 _extra_name_option = click.option(
     "--extra-name",
     "extra_names",
@@ -60,20 +65,31 @@ command.add_command(export_to_kubernetes)
     help="Where each node stores its data, absolute or relative to its node.toml.",
 )
 @click.option("--listen-host", help="The address that each node binds, such as 0.0.0.0.  [default: its HOST]")
-@click.option("--load-balancer", metavar="URL", help="The one endpoint for clients, as https://HOST[:PORT].")
+@click.option(
+    "--load-balancer",
+    metavar="URL",
+    help="The one endpoint for clients, as https://HOST[:PORT], or 'none' to drop that of --replaces.",
+)
 @_extra_name_option
 @click.option("--tls", "force_tls", is_flag=True, help="Use TLS on loopback too. Elsewhere it is always on.")
 @click.option(
     "--archive",
     "archive_url",
     metavar="URL",
-    help=f"Where the nodes keep revocations and erasures for a restore. {archive.ARCHIVE_HELP}",
+    help=f"Where the nodes keep the continuous backup, revocations and erasures. {archive.ARCHIVE_HELP}",
+)
+@click.option(
+    "--no-archive",
+    "has_no_archive",
+    is_flag=True,
+    help="Run without a continuous backup, and without the detection of rolled-back disks.",
 )
 @click.option(
     "--replaces",
     "old_directory",
     type=DIRECTORY_PATH,
-    help="The directory of a lost cluster. Its CA, which the clients trust, and its archive are kept.",
+    help="The directory of a lost cluster. Its CA, archive, load balancer, extra names and node settings "
+    "are kept.",
 )
 @click.option(
     "--ca-file",
@@ -91,6 +107,7 @@ def initialize_cluster(
     extra_names: tuple[str, ...],
     force_tls: bool,
     archive_url: str | None,
+    has_no_archive: bool,
     old_directory: Path | None,
     ca_path: Path | None,
     ca_key_path: Path | None,
@@ -99,36 +116,50 @@ def initialize_cluster(
 
     Give one address per node, an odd number of them. A node uses PORT (default 7400) for clients, and the
     next three ports for its peers. With a ZONE for every node, the cluster tolerates the loss of any zone, so
-    each zone must be a minority of the nodes.
+    each zone must be a minority of the nodes. One of --archive and --no-archive is required, unless
+    --replaces supplies it.
     """
+    if has_no_archive and archive_url is not None:
+        raise click.UsageError("--archive and --no-archive exclude each other")
     if (ca_path is None) != (ca_key_path is None):
         raise click.UsageError("--ca-file and --ca-key-file require each other")
     if ca_path and old_directory:
         raise click.UsageError("--ca-file and --replaces exclude each other")
-    members = [parse_address(address) for address in addresses]
-    hosts = [*(member.host for member in members), *filter(None, [listen_host])]
-    tls = force_tls or bool(extra_names) or not all(map(is_loopback, hosts))
-    settings = {
-        "data_directory": data_directory,
-        "listen_host": listen_host,
-        "public_endpoint": load_balancer and load_balancer.rstrip("/"),
-        "replaces_cluster": old_directory is not None,
-    }
-    files = ClusterDirectory(directory)
-    old_files = old_directory and ClusterDirectory(old_directory)
-    authority = old_files.load_authority() if old_files and old_files.load_configs()[0].tls else None
+    members, files = [parse_address(address) for address in addresses], ClusterDirectory(directory)
+    old_files, authority, settings = old_directory and ClusterDirectory(old_directory), None, {}
+    if old_files:
+        old_configs = old_files.load_configs()
+        old_config, settings = old_configs[0], select_inherited_settings(old_configs)
+        settings["replaces_cluster"] = True
+        settings["replaced_endpoints"] = [each.get_endpoint(each.node_index) for each in old_configs]
+        extra_names = (*extra_names, *list_extra_names(old_config))
+        authority = old_files.load_authority() if old_config.tls else None
+        if archive_url is None and not has_no_archive:
+            archive_url = old_config.archive
+            has_no_archive = not archive_url and (old_files.path / NO_ARCHIVE_FILE_NAME).exists()
+    if archive_url is None and not has_no_archive:
+        raise click.UsageError(
+            "Add '--archive s3://BUCKET/PREFIX', '--archive DIRECTORY' or '--no-archive'. With the last, the "
+            f"cluster has no archive, {_NO_ARCHIVE_COST}."
+        )
     if ca_path and ca_key_path:
         authority = read_authority(ca_path, ca_key_path)
-    tls |= authority is not None
+    hosts = [*(member.host for member in members), *filter(None, [listen_host])]
+    tls = force_tls or bool(extra_names) or authority is not None or not all(map(is_loopback, hosts))
+    if listen_host:
+        settings["listen_host"] = listen_host
+    if load_balancer:
+        settings["public_endpoint"] = None if load_balancer == "none" else load_balancer.rstrip("/")
     if archive_url is not None:
+        is_inherited = archive_url == settings.get("archive")
         archive_url = normalize_store_url(archive_url)
-        files.create_archive_directory(archive_url, members)
-    elif old_files:
-        archive_url = old_files.load_configs()[0].archive
-    if archive_url:
+        if not is_inherited:
+            files.create_archive_directory(archive_url, members)
         archive.probe_archive(archive_url)
-    settings["archive"] = archive_url
+    settings |= {"data_directory": data_directory, "archive": archive_url}
     files.create(members, tls=tls, extra_names=extra_names, node_settings=settings, authority=authority)
+    if has_no_archive:
+        write_secret(files.path / NO_ARCHIVE_FILE_NAME, b"")
     if old_files:
         copy_local_files(old_files.admin_path, files.admin_path)
     click.echo(f"Wrote a cluster of {len(members)} to {files.path}, with TLS {'on' if tls else 'off'}.\n")
@@ -145,9 +176,11 @@ def initialize_cluster(
     if archive_url:
         click.echo(f"Every node must be able to write to the archive {archive_url}.")
     else:
+        click.echo(f"The cluster has no archive, {_NO_ARCHIVE_COST}. 'fedkin cluster archive set' adds one.")
+    if settings.get("public_endpoint") and not load_balancer:
         click.echo(
-            "The cluster has no archive, so a restore cannot know of later revocations and erasures. "
-            "'fedkin cluster archive set' adds one."
+            f"It keeps the load balancer {settings['public_endpoint']}, which must lead to the new nodes. A "
+            "cluster for a rehearsal needs '--load-balancer none' instead."
         )
 
 

@@ -8,6 +8,7 @@ from fedkin.cli.cluster_resize import describe_resize
 from fedkin.cli.options.admin import json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.usage import print_usage
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.missing_changes import describe_unarchived_uploads
 from fedkin.client.admin.saved_states import RolledBackError
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
 from fedkin.protocol.errors import FederationMovedError, NotFoundError, PermissionDeniedError
@@ -40,6 +41,7 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
     if not as_json and (usages := admin.list_usage()):
         click.echo()
         print_usage(usages, _MAX_USAGE_ROW_COUNT)
+    _report_unarchived_uploads(admin, status)
     is_rolled_back = _report_rollbacks(admin, status) or bool(status.fenced_federations)
     if any(node.state != "ready" for node in status.nodes):
         raise SystemExit(3)
@@ -54,6 +56,13 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         archive.errors or archive.is_start_unchecked or _list_late_backups(archive)
     ):
         raise SystemExit(7)
+
+
+def _report_unarchived_uploads(admin: AdminClient, status: ClusterStatus) -> None:
+    with suppress(PermissionDeniedError):  # A viewer cannot read the plan.
+        for name in status.fenced_federations:
+            if (plan := admin.get_take_over_plan(name, checks_owner=False)).unarchived_sequences:
+                click.echo(f"TAKEN OVER: {name}. {describe_unarchived_uploads(plan)}", err=True)
 
 
 def _report_rollbacks(admin: AdminClient, status: ClusterStatus) -> bool:
@@ -152,7 +161,10 @@ def _print_upgrade_status(status: ClusterStatus) -> None:
 
 def _print_archive_status(archive: ArchiveStatus | None) -> None:
     if not archive:
-        click.echo("Archive: none, so a restore can undo revocations. See 'fedkin cluster archive set'.")
+        click.echo(
+            "Archive: none, so there is no continuous backup, rolled-back disks go unnoticed, and a restore "
+            "can undo revocations. See 'fedkin cluster archive set'."
+        )
         return
     click.echo(f"Archive: {archive.url or 'missing from node.toml'}")
     for index, error in sorted(archive.errors.items()):

@@ -1,5 +1,6 @@
 """The commands of `fedkin federation` that back up, restore and move a federation."""
 
+import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from fedkin.cli.options.admin import (
 )
 from fedkin.cli.options.parameter_types import EXISTING_FILE, FILE_PATH
 from fedkin.client.admin import AdminClient
-from fedkin.client.admin.missing_changes import MissingChanges
+from fedkin.client.admin.missing_changes import MissingChanges, describe_unarchived_uploads
 from fedkin.client.transfer import (
     abandon_backfill,
     back_up_federation,
@@ -99,8 +100,14 @@ def restore_backup(
         raise click.UsageError("Pass either FILE or --from-archive NAME.")
     click.echo(f"Restored federation {name}")
     if admin.get_federation(name).phase == "suspended":
-        _print_missing_changes(name, admin.find_missing_changes(name))
-        click.echo(f"It refuses all clients until you run: fedkin federation resume {name}")
+        _print_missing_changes(name, missing := admin.find_missing_changes(name))
+        options = " --take-over" * bool(missing.plan.other_owner)
+        click.echo(f"It refuses all clients until you run: fedkin federation resume {name}{options}")
+        if missing.plan.other_owner:
+            click.echo(
+                f"That states that {missing.plan.other_owner} is stopped for good. To test this copy "
+                f"instead, run: fedkin federation resume {name} --rehearsal"
+            )
         if replaces:
             click.echo(
                 "Clients will then upload their training since the backup. To refuse that, first run: "
@@ -136,7 +143,19 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
 
 @click.command("resume")
 @click.argument("name")
-@_confirm_option
+@click.option(
+    "--confirm",
+    "confirmations",
+    metavar="NAME",
+    multiple=True,
+    help="The name again, instead of the prompt. Repeat it with a client's id to confirm an erasure by a "
+    "cluster that took the federation from this one.",
+)
+@click.option(
+    "--take-over",
+    is_flag=True,
+    help="State that the previous owner, which has not given the federation up, is stopped for good.",
+)
 @click.option(
     "--rehearsal",
     is_flag=True,
@@ -178,7 +197,8 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
 def resume_federation(
     admin: AdminClient,
     name: str,
-    confirm: str | None,
+    confirmations: tuple[str, ...],
+    take_over: bool,
     rehearsal: bool,
     trust_credentials: bool,
     undelete: bool,
@@ -189,18 +209,30 @@ def resume_federation(
 ) -> None:
     """Repeat the changes that a suspended federation lacks, and take it over from its previous cluster.
 
-    It is refused while that cluster still serves the federation and writes to the archive.
+    It is refused while that cluster is seen to serve the federation. Unless that cluster has given it up,
+    pass --take-over or --rehearsal; at a terminal, the prompt asks.
     """
+    is_interactive = not confirmations and sys.stdin.isatty()
 
     def confirm_changes(missing: MissingChanges, is_permitted: bool) -> None:
         _print_missing_changes(name, missing, skipped_erasure_ids, skip_rollbacks)
+        if not is_permitted or confirmations:
+            return
         action = "start the rehearsal" if rehearsal else "repeat these changes and admit its clients"
-        if is_permitted and not confirm and click.prompt(f"Type the federation's name to {action}") != name:
+        if missing.plan.other_owner and not rehearsal:
+            click.echo(
+                f"The federation belongs to {missing.plan.other_owner}, which may only be down or cut off. "
+                "To test this copy, cancel and pass --rehearsal."
+            )
+            action = f"state that this owner is stopped for good, TAKE OVER, {action}"
+        if click.prompt(f"Type the federation's name to {action}") != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
 
     admin.resume_federation(
         name,
-        confirm=confirm or name,
+        confirm=name if name in confirmations or not confirmations else confirmations[0],
+        take_over=take_over or (is_interactive and not rehearsal),
+        confirmed_erasure_ids=None if is_interactive else confirmations,
         rehearsal=rehearsal,
         undelete=undelete,
         trust_credentials=trust_credentials,
@@ -355,6 +387,10 @@ def _print_missing_changes(
             f"The backup lacks {missing.extension_count} extensions of the model, so clients of those shapes "
             "will be refused. Before 'resume', repeat each 'extend' or 'extend-catalog' with the same file."
         )
+    if client_ids := missing.plan.unconfirmed_erasure_ids:
+        click.echo(f"ANOTHER CLUSTER has erased these clients after its take-over: {', '.join(client_ids)}.")
+    if missing.plan.unarchived_sequences:
+        click.echo(describe_unarchived_uploads(missing.plan))
     if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
     for warning in missing.local.warnings:

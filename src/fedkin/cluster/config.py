@@ -59,6 +59,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """In a cluster without `tls`, the certificate that keeps other local users out of etcd."""
     replaces_cluster: bool = False
     """Set by `cluster init --replaces`. Clients of a federation that is not restored yet retry."""
+    replaced_endpoints: list[Text] = []
+    """Set by `cluster init --replaces`. Without an archive, `resume` asks these nodes whether they serve."""
     archive: Text | None = None
     """A directory that all nodes share, or an S3 URL. A relative path starts at the file's directory."""
     archive_interval_s: Annotated[float, msgspec.Meta(ge=0.1, le=60)] = 2.0

@@ -139,13 +139,20 @@ class TakeOverPlan(Struct, frozen=True):
     head: ControlRecord | None = None
     """The last readable record, without its credentials."""
     is_owner_running: bool = False
-    """Whether another cluster serves the federation and still writes to the archive."""
+    """Whether `other_owner` still writes to the archive, or serves the federation at a known address."""
     last_write_time_ms: int = 0
     """Unix time at which the owner last wrote to the archive."""
     changes: dict[str, CredentialState] = {}
     """By client_id, the resulting credential of each client that is added, erased or gets another token."""
     erased_ids: list[str] = []
     """Those of `changes` whose data would be erased."""
+    other_owner: str = ""
+    """Describes another cluster, or history of this one, that may serve the federation and is not known to
+    have given it up."""
+    unconfirmed_erasure_ids: list[str] = []
+    """Those of `erased_ids` that a cluster erased which took the federation from this one."""
+    unarchived_sequences: dict[str, int] = {}
+    """After another cluster's take-over, by client_id, a latest upload that this cluster's backup lacks."""
 
 
 class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -158,13 +165,17 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     skipped_erasure_ids: list[str] = []
     """These clients get the archive's credential, but keep their data."""
     trusts_credentials: bool = False
-    """Accept a chain that is incomplete, or that ends with a move."""
+    """Accept that there is no complete chain, or that it ends with a move."""
     undeletes: bool = False
     min_counter_floor: CounterFloor = 0
     rollback_log: RollbackLog = []
     """Rollbacks that the sender knows of, in addition to the archive's."""
     skips_rollbacks: bool = False
     """Keep the backup's models, although a later rollback replaced them."""
+    takes_over: bool = False
+    """State that the plan's `other_owner` is stopped for good."""
+    confirmed_erasure_ids: list[str] = []
+    """Those of the plan's `unconfirmed_erasure_ids` whose erasure is to be repeated."""
 
 
 class TakeOverResult(Struct, frozen=True):

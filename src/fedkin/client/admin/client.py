@@ -270,10 +270,12 @@ class AdminClient(TokenApi, ReplacementApi):
         name: str,
         *,
         confirm: str,
+        take_over: bool = False,
         rehearsal: bool = False,
         undelete: bool = False,
         trust_credentials: bool = False,
         skipped_erasure_ids: Collection[str] = (),
+        confirmed_erasure_ids: Collection[str] | None = (),
         skip_rollbacks: bool = False,
         change_logs: Sequence[ChangeLog] = (),
         accepted_branch_ids: Collection[str] = (),
@@ -281,9 +283,14 @@ class AdminClient(TokenApi, ReplacementApi):
     ) -> None:
         """Repeat the missing changes, and take a suspended federation over. `confirm` must be `name` again.
 
-        Raises `ConflictError` while another cluster serves it, if it was deleted (unless `undelete`), or if
-        changes may be unknown (unless `trust_credentials`). A `rehearsal` instead detaches this copy.
+        Raises `ConflictError` while another cluster serves it, if one has not given it up (unless
+        `take_over`), if it was deleted (unless `undelete`), or if changes may be unknown (unless
+        `trust_credentials`). A `rehearsal` instead detaches this copy. If another cluster took it from this
+        one, each of that cluster's erasures must be in `skipped_erasure_ids` or in `confirmed_erasure_ids`,
+        where None stands for all.
         """
+        if take_over and rehearsal:
+            raise InvalidRequestError("--take-over and --rehearsal exclude each other")
         if confirm != name:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         Resumption(
@@ -297,6 +304,8 @@ class AdminClient(TokenApi, ReplacementApi):
             change_logs,
             accepted_branch_ids,
             skip_rollbacks,
+            takes_over=take_over,
+            confirmed_erasure_ids=confirmed_erasure_ids,
         ).resume_federation(confirm_changes)
 
     def _set_token_hashes(

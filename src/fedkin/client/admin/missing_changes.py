@@ -9,6 +9,7 @@ from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, is_point_before, list_missing_rollbacks
+from fedkin.protocol.take_over import describe_unknown_changes
 from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_backup_history_id
 
 
@@ -59,17 +60,8 @@ class MissingChanges:
 
     @property
     def unknown_cause(self) -> str | None:
-        head = self.plan.head
-        if head and head.phase == "moved" and head.location:
-            endpoints = ", ".join(head.location.endpoints)
-            return f"the federation has moved since to {endpoints}, which must not serve it any more"
-        cause = {
-            "no_archive": "the cluster has no archive",
-            "no_chain": "the cluster's archive has no record of this federation",
-            "unreachable": f"the archive is unreachable ({self.plan.cause})",
-            "incomplete": f"the archive is incomplete ({self.plan.cause})",
-        }.get(self.plan.chain_state)
-        if cause and self.status.hand_over:
+        cause = describe_unknown_changes(self.plan)
+        if cause and self.status.hand_over and not self.plan.head:
             cause += ", and the federation has moved since to a cluster that must not serve it any more"
         return None if self.status.archive_state == "rehearsal" else cause
 
@@ -148,3 +140,11 @@ def compute_missing_changes(
             else:
                 missing.revoked_ids.append(client_id)
     return missing
+
+
+def describe_unarchived_uploads(plan: TakeOverPlan) -> str:
+    uploads = ", ".join(f"{key} up to sequence {value}" for key, value in plan.unarchived_sequences.items())
+    return (
+        "This cluster has acknowledged uploads that its continuous backup lacks, so the cluster that took "
+        f"over may lack them too. They stay in this copy: {uploads}."
+    )

@@ -4,7 +4,6 @@ import itertools
 import time
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
-from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
@@ -19,7 +18,8 @@ from fedkin.client.admin.replacement import ReplacementApi
 from fedkin.migrations.client.legacy_logs import ChangeLog, add_logged_changes
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.archive import TakeOverRequest, TakeOverResult
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, UnavailableError
+from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
+from fedkin.protocol.take_over import check_statements
 from fedkin.protocol.transfer import PhaseStatus
 
 
@@ -37,6 +37,9 @@ class Resumption:
     change_logs: Sequence[ChangeLog] = ()
     accepted_branch_ids: Collection[str] = ()
     skips_rollbacks: bool = False
+    takes_over: bool = False
+    confirmed_erasure_ids: Collection[str] | None = ()
+    """None if `confirm_changes` asks for each."""
 
     def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
         """`confirm_changes` also learns whether the resumption is permitted, and raises to cancel it."""
@@ -46,12 +49,23 @@ class Resumption:
             self._continue_serving(status)
             return
         missing = self.find_missing_changes()
-        refusal = self._find_refusal(missing)
-        confirm_changes(missing, refusal is None)
-        if refusal:
-            raise refusal
+        request = self._create_request(missing)
+        try:
+            self._check_request(request, missing)
+        except FedkinError:
+            confirm_changes(missing, False)
+            raise
+        confirm_changes(missing, True)
         self._repeat_local_changes(missing)
-        request = TakeOverRequest(
+        dependent_ids = self._take_over_federation(request, bool(missing.rollbacks)).dependent_ids
+        self.files.save_federation(self.name, overwrites=True)
+        self.admin.rebuild_models(self.name, dependent_ids)
+
+    def _create_request(self, missing: MissingChanges) -> TakeOverRequest:
+        confirmed_ids = missing.plan.unconfirmed_erasure_ids
+        if self.confirmed_erasure_ids is not None:
+            confirmed_ids = [each for each in confirmed_ids if each in self.confirmed_erasure_ids]
+        return TakeOverRequest(
             missing.status.generation,
             missing.status.history_id,
             self.is_rehearsal,
@@ -62,10 +76,9 @@ class Resumption:
             missing.compute_counter_floor(time.time()),
             missing.local.rollback_log,
             self.skips_rollbacks,
+            takes_over=self.takes_over and bool(missing.plan.other_owner),
+            confirmed_erasure_ids=confirmed_ids,
         )
-        dependent_ids = self._take_over_federation(request, bool(missing.rollbacks)).dependent_ids
-        self.files.save_federation(self.name, overwrites=True)
-        self.admin.rebuild_models(self.name, dependent_ids)
 
     def find_missing_changes(self) -> MissingChanges:
         status, report = self.admin.get_phase(self.name), self.admin.get_restore_report(self.name)
@@ -88,30 +101,12 @@ class Resumption:
                 self.admin.wait_for_rollback(self.name, status)
         return self.admin.take_over_federation(self.name, request)
 
-    def _find_refusal(self, missing: MissingChanges) -> Exception | None:
+    def _check_request(self, request: TakeOverRequest, missing: MissingChanges) -> None:
+        """The node repeats these checks, but only after the changes from local files."""
         if unknown_ids := set(self.skipped_erasure_ids) - set(missing.erased_ids):
-            return InvalidRequestError(f"there is no erasure of client {min(unknown_ids)!r} to skip")
-        if self.is_rehearsal:
-            return None
-        prefix = f"federation {self.name!r} stays suspended"
-        if missing.plan.chain_state == "unreachable":
-            return UnavailableError(f"{prefix}, because {missing.unknown_cause}")
-        if missing.plan.is_owner_running:
-            return ConflictError(
-                f"{prefix}, because another cluster still serves it and writes to the archive. Stop that "
-                "cluster, or suspend the federation there. To test this copy instead, pass --rehearsal"
-            )
-        if missing.is_deleted and not self.undeletes:
-            return ConflictError(
-                f"federation {self.name!r} was deleted after its backup: delete it again, or pass --undelete"
-            )
-        if missing.unknown_cause and not self.trusts_credentials:
-            return ConflictError(
-                f"{prefix}, because revoked tokens could become valid again: {missing.unknown_cause}. Repeat "
-                f"the changes since {datetime.fromtimestamp(missing.known_time_s, UTC):%Y-%m-%d %H:%M:%S} "
-                "UTC yourself, and pass --trust-credentials"
-            )
-        return None
+            raise InvalidRequestError(f"there is no erasure of client {min(unknown_ids)!r} to skip")
+        if not self.is_rehearsal and missing.status.archive_state != "rehearsal":
+            check_statements(self.name, missing.plan, request, is_deleted=missing.is_deleted)
 
     def _repeat_local_changes(self, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""

@@ -43,9 +43,12 @@ class MonitoringRoutes:
             return Response(b"ready\n", TEXT_TYPE)
         return Response(b"not ready\n", TEXT_TYPE, 503)
 
-    @route("GET", "/servingz", "public", TEXT_TYPE)
+    @route("GET", "/servingz", "public", TEXT_TYPE, query=("federation", "origin_id"))
     async def check_serving(self, request: Request) -> Response:
-        """Answer 200 if the node has joined, has caught up and sees a quorum; else 503."""
+        """Answer 200 if the node has joined, has caught up and sees a quorum; else 503.
+
+        `Fedkin-Serves-Federation` is `true` if `federation` has `origin_id` and serves real clients here.
+        """
         if self._node.is_serving:
             delay_s = min(self._node.get_queue_delays_s().values(), default=0.0)
             headers = [
@@ -54,6 +57,14 @@ class MonitoringRoutes:
             ]
             if not (config := self._node.config).public_endpoint:
                 headers.append(("fedkin-node", config.get_endpoint(config.node_index)))
+            federation = self._node.context.state.federations.get(request.parameters.get("federation", ""))
+            lifecycle = federation.lifecycle if federation else None
+            if (
+                lifecycle
+                and lifecycle.needs_chain
+                and lifecycle.origin_id == request.parameters.get("origin_id")
+            ):
+                headers.append(("fedkin-serves-federation", "true"))
             return Response(b"serving\n", TEXT_TYPE, headers=headers)
         return Response(b"not serving\n", TEXT_TYPE, 503)
 

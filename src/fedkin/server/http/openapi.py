@@ -27,7 +27,7 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "return": ("What the response holds.", {"enum": ["receipt", "model"], "default": "receipt"}),
     "settings": ("FederationSettings as JSON.", {"type": "string", "contentMediaType": JSON_TYPE}),
     "confirm": ("The federation's name or the client_id again. The request is refused without it.", _NAME),
-    "origin_id": ("Selects one of several archived federations of this name.", {"type": "string"}),
+    "origin_id": ("Selects one of several federations of this name.", {"type": "string"}),
     "previous": ("Number of newer continuous backups to skip.", _COUNTER),
     "after_upload_id": ("Last upload_id of the previous page.", _COUNTER),
     "shard_index": ("Select the uploads whose upload_id modulo shard_count is this.", _COUNTER),

@@ -16,16 +16,19 @@ from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, CredentialState
 from fedkin.protocol.archive import (
     IDENTITY_KEY,
     ArchivedCredential,
+    ControlRecord,
     TakeOverPlan,
     TakeOverRequest,
     TakeOverResult,
+    WriterProgress,
 )
 from fedkin.protocol.errors import ConfigurationError, ConflictError, UnavailableError
 from fedkin.protocol.rollback_log import list_missing_rollbacks
-from fedkin.protocol.transfer import COUNTER_MARGIN
+from fedkin.protocol.take_over import check_statements
+from fedkin.protocol.transfer import COUNTER_MARGIN, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
 from fedkin.server.archive.objects import RESET_ADVICE, ArchiveContentError
-from fedkin.server.archive.owners import OwnerMonitor
+from fedkin.server.archive.owners import OwnerMonitor, find_other_owner
 from fedkin.server.archive.writer import read_progress
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, check_generation
@@ -40,6 +43,8 @@ class _Findings(NamedTuple):
     states: Mapping[str, CredentialState] = {}
     archived_override_ids: Set[str] = frozenset()
     origin_id: str = ""
+    progress: WriterProgress | None = None
+    """Of the writer of `plan.head`."""
 
 
 class TakeOverService:
@@ -51,17 +56,7 @@ class TakeOverService:
 
     async def get_plan(self, name: str, *, is_rehearsal: bool) -> TakeOverPlan:
         federation = await self._node.admin.read_federation(name)
-        plan, states, archived_override_ids, _ = await self._read_archive(federation, is_rehearsal)
-        changes, erased_ids = {}, []
-        overriding_ids = set(federation.lifecycle.overriding_client_ids) - archived_override_ids
-        for client_id, state in states.items():
-            current = federation.get_credential(client_id)
-            latest = current.add_logged_state(state, client_id in overriding_ids)
-            if is_erased := latest.erased_time_ms > current.erased_time_ms:
-                erased_ids.append(client_id)
-            if is_erased or latest.token_hash != current.token_hash or client_id not in federation.clients:
-                changes[client_id] = latest
-        return replace(plan, changes=changes, erased_ids=sorted(erased_ids))
+        return (await self._create_plan(federation, is_rehearsal)).plan
 
     async def resume_federation(
         self, name: str, request: TakeOverRequest, precondition: Precondition
@@ -81,13 +76,18 @@ class TakeOverService:
 
     async def _run_steps(self, name: str, request: TakeOverRequest, precondition: Precondition) -> None:
         federation = self._get_suspended_federation(name, precondition)
-        plan, states, archived_override_ids, origin_id = await self._read_archive(
+        plan, states, archived_override_ids, origin_id, _ = await self._create_plan(
             federation, request.is_rehearsal
         )
         is_real = not (request.is_rehearsal or federation.lifecycle.is_rehearsal)
         writer_id = self._context.state.cluster.archive.writer_id
         if is_real:
-            check_plan(name, plan, request, writer_id)
+            check_statements(name, plan, request)
+            is_foreign = plan.head and plan.head.writer_id != writer_id
+            if is_foreign and request.expected_record_count not in (None, plan.record_count):
+                raise ConflictError(
+                    f"federation {name!r} has changed in the archive meanwhile: repeat the command"
+                )
         else:
             _check_not_owner(federation, plan, writer_id)
         skipped_ids = set(request.skipped_erasure_ids)
@@ -131,6 +131,39 @@ class TakeOverService:
         check_generation(f"the phase of federation {name!r}", lifecycle.generation, precondition.generation)
         return federation
 
+    async def _create_plan(self, federation: Federation, is_rehearsal: bool) -> _Findings:
+        """With `is_rehearsal`, it does not check whether another owner runs."""
+        try:
+            findings = await self._read_archive(federation, is_rehearsal)
+            plan = _add_changes(federation, findings)
+            if plan.chain_state != "unreachable" and not federation.lifecycle.is_rehearsal:
+                plan = await self._add_owner(federation, findings._replace(plan=plan), is_rehearsal)
+        except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
+            return _Findings(TakeOverPlan("unreachable", str(error)))
+        return findings._replace(plan=plan)
+
+    async def _add_owner(
+        self, federation: Federation, findings: _Findings, is_rehearsal: bool
+    ) -> TakeOverPlan:
+        plan, progress = findings.plan, findings.progress
+        context, head, archiver = self._context, plan.head, self._node.archive.archiver
+        if federation.lifecycle.is_fenced and head and self._is_other_cluster(head, progress):
+            sequences = _list_unarchived_sequences(federation)
+            plan = replace(plan, unconfirmed_erasure_ids=plan.erased_ids, unarchived_sequences=sequences)
+        if not (owner := find_other_owner(context.config, context.state, federation, head, progress)):
+            return plan
+        origin_id = federation.lifecycle.origin_id
+        is_running = not is_rehearsal and await owner.is_serving(federation.name, origin_id)
+        if not (is_rehearsal or is_running) and archiver and progress and head and head.phase == "active":
+            is_running = await self._owners.is_running(archiver.objects, head.writer_id, progress)
+        return replace(plan, other_owner=owner.describe(), is_owner_running=is_running)
+
+    def _is_other_cluster(self, head: ControlRecord, progress: WriterProgress | None) -> bool:
+        """Whether `head` is no record of this cluster before a rollback. A clone has only other addresses."""
+        addresses = {each.get_address(each.http_port) for each in self._context.peers.members}
+        has_other_addresses = bool(progress and addresses.isdisjoint(progress.node_addresses or addresses))
+        return has_other_addresses or get_cluster_id(head.history_id) != self._context.config.cluster_id
+
     async def _read_archive(self, federation: Federation, is_rehearsal: bool) -> _Findings:
         if not has_archive(self._context.config, self._context.state):
             return _Findings(TakeOverPlan("no_archive"))
@@ -141,10 +174,7 @@ class TakeOverService:
         # The federation that a restore has replaced may have records left.
         if await self._node.archive.wait_until_archived(federation.name, _ARCHIVE_TIMEOUT_S) == "pending":
             return _Findings(TakeOverPlan("unreachable", self._node.archive.describe_errors(federation.name)))
-        try:
-            return await self._read_chain(archiver, federation, is_rehearsal)
-        except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
-            return _Findings(TakeOverPlan("unreachable", str(error)))
+        return await self._read_chain(archiver, federation, is_rehearsal)
 
     async def _read_chain(self, archiver: Archiver, federation: Federation, is_rehearsal: bool) -> _Findings:
         objects, chain = archiver.objects, federation.lifecycle.chain
@@ -163,17 +193,12 @@ class TakeOverService:
         progress = await read_progress(objects, head.writer_id)
         if not progress or progress.identity_time_ns != await objects.store.get_change_time_ns(IDENTITY_KEY):
             content.defect = "the archive is a copy, and the original may have later records"
-        is_foreign = head.writer_id != self._context.state.cluster.archive.writer_id
-        is_owner_running = False
-        if progress and is_foreign and head.phase == "active" and not is_rehearsal:
-            is_owner_running = await self._owners.is_running(objects, head.writer_id, progress)
         plan = TakeOverPlan(
             "incomplete" if content.defect else "complete",
             content.defect,
             content.record_count,
             replace(head, credentials={}),
-            is_owner_running,
-            max(head.time_ms, progress.time_ms if progress else 0),
+            last_write_time_ms=max(head.time_ms, progress.time_ms if progress else 0),
         )
         states = {
             client_id: convert_credential(credential, federation.clients.get(client_id))
@@ -181,7 +206,7 @@ class TakeOverService:
         }
         history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
         override_ids = await objects.find_archived_overrides(federation, origin_id, history_id)
-        return _Findings(plan, states, override_ids, origin_id)
+        return _Findings(plan, states, override_ids, origin_id, progress)
 
     async def _claim_chain(
         self, archiver: Archiver, name: str, origin_id: str, record_count: int, precondition: Precondition
@@ -224,34 +249,25 @@ def convert_credential(credential: ArchivedCredential, client: Client | None) ->
     )
 
 
-def check_plan(name: str, plan: TakeOverPlan, request: TakeOverRequest, writer_id: str) -> None:
-    """Raise unless `request` permits the cluster `writer_id` to take the federation over."""
-    head = plan.head
-    if plan.chain_state == "unreachable":
-        raise UnavailableError(f"federation {name!r} cannot be resumed without the archive: {plan.cause}")
-    if head and plan.is_owner_running:
-        raise ConflictError(
-            f"another cluster (history {head.history_id}) still serves federation {name!r}: stop it or "
-            "suspend the federation there, or pass --rehearsal"
-        )
-    if head and head.phase == "deleted" and not request.undeletes:
-        raise ConflictError(f"federation {name!r} was deleted: pass --undelete to serve it again")
-    if head and head.phase == "moved" and not request.trusts_credentials:
-        raise ConflictError(
-            f"federation {name!r} has moved to a cluster that does not write to this archive, so its later "
-            "changes are unknown: resume it with that cluster's archive, or pass --trust-credentials"
-        )
-    if plan.chain_state == "incomplete" and not request.trusts_credentials:
-        raise ConflictError(
-            f"the archive may lack changes of federation {name!r} ({plan.cause}): repeat them, and pass "
-            "--trust-credentials"
-        )
-    if (
-        head
-        and head.writer_id != writer_id
-        and request.expected_record_count not in (None, plan.record_count)
-    ):
-        raise ConflictError(f"federation {name!r} has changed in the archive meanwhile: repeat the command")
+def _add_changes(federation: Federation, findings: _Findings) -> TakeOverPlan:
+    changes, erased_ids = {}, []
+    overriding_ids = set(federation.lifecycle.overriding_client_ids) - findings.archived_override_ids
+    for client_id, state in findings.states.items():
+        current = federation.get_credential(client_id)
+        latest = current.add_logged_state(state, client_id in overriding_ids)
+        if is_erased := latest.erased_time_ms > current.erased_time_ms:
+            erased_ids.append(client_id)
+        if is_erased or latest.token_hash != current.token_hash or client_id not in federation.clients:
+            changes[client_id] = latest
+    return replace(findings.plan, changes=changes, erased_ids=sorted(erased_ids))
+
+
+def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:
+    """Return, by client_id, the sequence of each latest upload after the last continuous backup."""
+    _, last_upload_id, _ = federation.lifecycle.last_backup or (0, 0, 0)
+    uploads = federation.table.columns["upload"]
+    (indexes,) = ((uploads["federation_id"] != 0) & (uploads["upload_id"] > last_upload_id)).nonzero()
+    return {federation.clients_by_index[each].client_id: int(uploads["sequence"][each]) for each in indexes}
 
 
 def _check_not_owner(federation: Federation, plan: TakeOverPlan, writer_id: str) -> None:

@@ -1,0 +1,61 @@
+"""The statements that the resumption of a federation needs. The node enforces them, and the command too."""
+
+from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
+from fedkin.protocol.errors import ConflictError, UnavailableError
+
+
+def describe_unknown_changes(plan: TakeOverPlan) -> str | None:
+    """Return why the archive may lack a change of credentials."""
+    if plan.head and plan.head.phase == "moved" and plan.head.location:
+        endpoints = ", ".join(plan.head.location.endpoints)
+        return f"the federation has moved since to {endpoints}, which must not serve it any more"
+    return {
+        "no_archive": "the cluster has no archive",
+        "no_chain": "the cluster's archive has no record of this federation",
+        "unreachable": f"the archive is unreachable ({plan.cause})",
+        "incomplete": f"the archive is incomplete ({plan.cause})",
+    }.get(plan.chain_state)
+
+
+def check_statements(
+    name: str, plan: TakeOverPlan, request: TakeOverRequest, *, is_deleted: bool = False
+) -> None:
+    """Raise unless `request` may take the federation over. One error names every missing statement.
+
+    `is_deleted` is evidence of a deletion from another source than the archive.
+    """
+    prefix, reasons, options = f"federation {name!r} stays suspended", [], []
+    if plan.chain_state == "unreachable":
+        raise UnavailableError(f"{prefix}, because {describe_unknown_changes(plan)}")
+    if plan.is_owner_running:
+        raise ConflictError(
+            f"{prefix}, because {plan.other_owner} still serves it. Stop that cluster, or suspend the "
+            "federation there. To test this copy instead, pass --rehearsal"
+        )
+    if plan.other_owner and not request.takes_over:
+        options.append("--take-over")
+        reasons.append(
+            f"{plan.other_owner} has not given it up, and may only be down or cut off: if it is stopped for "
+            "good, pass --take-over, or to test this copy, pass --rehearsal"
+        )
+    if (is_deleted or (plan.head and plan.head.phase == "deleted")) and not request.undeletes:
+        options.append("--undelete")
+        reasons.append("it was deleted after its backup: delete it again, or pass --undelete")
+    if (cause := describe_unknown_changes(plan)) and not request.trusts_credentials:
+        options.append("--trust-credentials")
+        reasons.append(
+            f"revoked tokens could become valid again, since {cause}: repeat the later changes yourself, "
+            "and pass --trust-credentials"
+        )
+    decided_ids = {*request.skipped_erasure_ids, *request.confirmed_erasure_ids}
+    if client_ids := [each for each in plan.unconfirmed_erasure_ids if each not in decided_ids]:
+        options += [f"--confirm {each}" for each in (name, *client_ids)]
+        reasons.append(
+            f"the cluster that took it over has erased {', '.join(client_ids)}, whose data is still here: "
+            "pass --confirm CLIENT_ID or --skip-erasure CLIENT_ID for each"
+        )
+    if reasons:
+        raise ConflictError(
+            f"{prefix}, because {'. Also, '.join(reasons)}. To proceed, add to 'fedkin federation resume "
+            f"{name}': {' '.join(options)}"
+        )
