@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+from contextlib import ExitStack
 
 import pytest
 
@@ -199,27 +200,82 @@ def test_removal_of_a_never_resumed_federation_keeps_its_revocations(
     assert [each.client_id for each in cluster.admin.list_clients(name) if each.token_hash] == ["c"]
 
 
-@pytest.mark.parametrize("clearing_time", ["before_deletion", "after_deletion"])
-def test_refused_deletion_does_not_clear_a_concurrent_deletion(clearing_time, first, name, path, monkeypatch):
-    status = first.admin.get_phase(name)
-    files = first.admin.local_files
-    if clearing_time == "before_deletion":
-        with StallingAdmin(
-            first, b"?confirm=", lambda: files.clear_deletion(name, status.history_id)
-        ) as admin:
+def test_refused_deletion_does_not_clear_a_concurrent_deletion(first, name, path):
+    def delete_concurrently():
+        """The second request is applied after the first one's refusal, and its sender is interrupted."""
+        revoke_without_saving(first, name, "a")
+        marks.enter_context(first.admin.local_files.mark_deletion(name, first.admin.get_phase(name)))
+
+    with pytest.raises(Interruption), ExitStack() as marks:
+        with StallingAdmin(first, b"?confirm=", delete_concurrently) as admin, pytest.raises(ConflictError):
             admin.delete_federation(name, confirm=name)
-    else:
-        with AdminClient.from_file(first.admin_path) as admin:
-
-            def find_phase_before_deletion(name):
-                monkeypatch.undo()
-                admin.delete_federation(name, confirm=name)
-                return status
-
-            monkeypatch.setattr(first.admin, "find_phase", find_phase_before_deletion)
-            files.clear_deletion(name, status.history_id)
+        with AdminClient(first.endpoints, first.admin_token) as other:
+            other.delete_federation(name, confirm=name)
+        raise Interruption
     run_command(first, "federation", "restore", path)
     assert "--undelete" in resume_federation(first, name, "--trust-credentials", exit_code=1)
+    resume_federation(first, name, "--trust-credentials", "--undelete")
+    run_command(first, "federation", "restore", path, "--replace")
+    resume_federation(first, name, "--trust-credentials")
+
+
+def test_deletion_that_was_never_applied_is_no_rollback(first, name, path, tmp_path):
+    def interrupt_request():
+        raise Interruption
+
+    with StallingAdmin(first, b"?confirm=", interrupt_request) as admin, pytest.raises(Interruption):
+        admin.delete_federation(name, confirm=name)
+    staff_path = tmp_path / "helpdesk.toml"
+    run_command(first, "token", "create", f"{name}-helpdesk", "--role", "operator", "--output", staff_path)
+    deletion = "federation", "delete", name, "--confirm", name, "--admin-file", staff_path
+    run_command(None, *deletion, exit_code=1)
+    run_command(first, "federation", "backup", name, path)
+    get_status(first)
+    get_status(first, "--admin-file", staff_path)
+    assert not list(tmp_path.rglob("*.deleting"))
+
+
+def test_restore_repeats_the_changes_of_every_admin_file_in_the_directory(
+    first, second, name, path, tmp_path
+):
+    staff_path = first.directory / f"{name}-staff.toml"
+    run_command(first, "token", "create", f"{name}-staff", "--role", "owner", "--output", staff_path)
+    run_command(None, "client", "revoke", name, "a", "--admin-file", staff_path)
+    run_command(None, "client", "erase", name, "b", "--confirm", "b", "--admin-file", staff_path)
+    run_command(
+        None,
+        "cluster",
+        "init",
+        "localhost",
+        "--no-archive",
+        "--directory",
+        tmp_path / "new",
+        "--replaces",
+        first.directory,
+    )
+    first.admin.suspend_federation(name)
+    with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path / "new")) as admin:
+        for skipped_ids, has_upload in (["b"], True), ([], True):  # The second restore keeps that decision.
+            transfer.restore_federation(admin, path, replaces=True)
+            options = {"take_over": True, "trust_credentials": True, "skipped_erasure_ids": skipped_ids}
+            admin.resume_federation(name, confirm=name, **options)
+            states = get_client_states(second, name)
+            assert (states["a"], states["b"]) == ((None, True), (None, has_upload))
+
+
+@pytest.mark.parametrize("is_rehearsal", [False, True])
+def test_revocation_before_a_resume_is_saved_unless_the_copy_becomes_a_rehearsal(
+    is_rehearsal, first, second, name, path, tmp_path
+):
+    with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path)) as admin:
+        transfer.restore_federation(admin, path)
+        admin.revoke_client(name, "a")
+        if is_rehearsal:
+            admin.resume_federation(name, confirm=name, rehearsal=True)
+    with AdminClient.from_file(shutil.copy(first.admin_path, tmp_path)) as admin:
+        transfer.restore_federation(admin, path, replaces=True)
+        admin.resume_federation(name, confirm=name, trust_credentials=True)
+    assert bool(first.admin.find_client(name, "a").token_hash) == is_rehearsal
 
 
 def test_status_reports_a_named_token_that_a_disk_rollback_has_revived(tmp_path):
@@ -243,10 +299,19 @@ def test_status_during_a_replacement_reports_no_rollback(first, name, path):
     assert "revoked: a" in resume_federation(first, name, "--trust-credentials")
 
 
-def test_unusable_saved_state_blocks_no_revocation(first, name, path, tmp_path, caplog):
+def test_revocation_that_cannot_be_saved_takes_effect_and_fails_its_command(first, name, path, tmp_path):
     (tmp_path / "admin.federations").touch()
-    run_command(None, "client", "revoke", name, "a", "--admin-file", shutil.copy(first.admin_path, tmp_path))
-    assert "a restore will not repeat the last changes" in caplog.text
+    option = "--admin-file", shutil.copy(first.admin_path, tmp_path)
+    first.admin.create_token(f"{name}-former", "viewer")
+    for arguments in [
+        ("client", "revoke", name, "a"),
+        ("client", "erase", name, "b", "--confirm", "b"),
+        ("token", "revoke", f"{name}-former"),
+    ]:
+        assert "a restore would undo it" in run_command(None, *arguments, *option, exit_code=1)
+    assert [each.client_id for each in first.admin.list_clients(name) if each.token_hash] == ["c"]
+    (tmp_path / "admin.federations").unlink()
+    run_command(None, "client", "revoke", name, "a", *option)
 
 
 def test_federations_without_an_origin_can_share_an_admin_path(tmp_path):
@@ -266,6 +331,17 @@ def test_federations_without_an_origin_can_share_an_admin_path(tmp_path):
             transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
             admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
         assert get_client_states(production, "chain") == expected
+
+        # The last restore finds the revocation in the file of a cluster that is not the backup's.
+        production.admin.delete_federation("chain", confirm="chain")
+        for cluster in staging, production:
+            cluster.admin.delete_federation("chain", confirm="chain")
+            with AdminClient.from_file(shutil.copy(cluster.admin_path, tmp_path)) as admin:
+                transfer.restore_federation(admin, tmp_path / "backup")
+                admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
+                if cluster is staging:
+                    admin.revoke_client("chain", "b")
+        assert production.admin.find_client("chain", "b").token_hash is None
 
 
 @pytest.mark.parametrize("erased_sequence", [0, 2])

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any, Self
 
@@ -23,7 +24,6 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
-    ConflictError,
     InvalidRequestError,
     NotFoundError,
 )
@@ -119,7 +119,8 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def delete_federation(self, name: str, *, confirm: str) -> None:
         """Delete a federation and all of its data irreversibly. `confirm` must be `name` again."""
-        status, needs_end, is_end_saved = self.find_phase(name), False, False
+        status = self.find_phase(name)
+        mark: AbstractContextManager[None] = nullcontext()
         if status and status.history_id:
             time_ms = self.local_files.save_before_removal(name, status) if confirm == name else None
             path = add_query(
@@ -129,23 +130,18 @@ class AdminClient(TokenApi, ReplacementApi):
                 generation=status.generation,
                 credential_time_ms=time_ms,
             )
-            if (
-                needs_end := time_ms is not None and status.has_served
-            ):  # First, so that no interruption loses it.
-                is_end_saved = self.local_files.save_end(name, "deleted")
+            if time_ms is not None and status.has_served:
+                mark = self.local_files.mark_deletion(name, status)
         else:  # The request only confirms a deletion, so it names a history that no federation has.
             path = add_query(get_path(name), confirm=confirm, history_id="deleted")
         try:
-            self._fetch_response(Request("DELETE", path))
-        except ConflictError:
-            if status and is_end_saved:
-                self.local_files.clear_deletion(name, status.history_id)
-            raise
+            with mark:
+                self._fetch_response(Request("DELETE", path))
         except NotFoundError:
             if not self.local_files.save_end(name, "deleted"):  # Otherwise a rollback has removed it.
                 raise
             return
-        if needs_end:  # A concurrent deletion that was refused may have cleared it.
+        if not status:  # An earlier attempt may have been interrupted.
             self.local_files.save_end(name, "deleted")
         self.wait_for_archive(name, invalidates_tokens=True)
 
@@ -227,7 +223,10 @@ class AdminClient(TokenApi, ReplacementApi):
             self.wait_for_changes(federation)
 
     def wait_for_changes(self, name: str, *, invalidates_tokens: bool = True) -> None:
-        self.local_files.save_federation(name)
+        if invalidates_tokens:
+            self.local_files.save_invalidation(name)
+        else:
+            self.local_files.save_federation(name)
         super().wait_for_changes(name, invalidates_tokens=invalidates_tokens)
 
     def list_revived_tokens(self) -> list[TokenInfo]:

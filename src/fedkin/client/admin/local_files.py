@@ -1,22 +1,27 @@
 """Keeps the saved states beside an admin file up to date, and reads them and old logs after a restore."""
 
+import functools
+import logging
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
 
 from msgspec.structs import replace
 
 from fedkin.client.admin import saved_states
-from fedkin.client.admin.api import AdminApi
+from fedkin.client.admin.api import AdminApi, ChangePendingError
 from fedkin.client.admin.missing_changes import LocalChanges
-from fedkin.client.admin.saved_states import RolledBackError, SavedState, SavedStates
+from fedkin.client.admin.saved_states import RolledBackError, SavedState, SavedStates, StateNotSavedError
 from fedkin.migrations.client import legacy_logs
 from fedkin.migrations.client.legacy_logs import ChangeLog
 from fedkin.protocol.admin import ClientSummary
-from fedkin.protocol.errors import NotFoundError
+from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
+
+_logger = logging.getLogger("fedkin.client")
 
 
 class LocalFiles:
@@ -28,9 +33,17 @@ class LocalFiles:
         self._log_path = admin_path.with_suffix(legacy_logs.SUFFIX) if admin_path else None
 
     def save_federation(
-        self, name: str, *, overwrites: bool = False, includes_suspended: bool = False
+        self,
+        name: str,
+        *,
+        overwrites: bool = False,
+        includes_suspended: bool = False,
+        is_required: bool = False,
     ) -> str | None:
-        """Save a serving federation's state. Return the evidence of a rollback, unless it `overwrites`."""
+        """Save a serving federation's state. Return the evidence of a rollback, unless it `overwrites`.
+
+        If the state cannot be saved, that raises `StateNotSavedError` if it `is_required`, and else warns.
+        """
         if not self._states or not (status := self._admin.find_phase(name)):
             return None
         history_id = status.history_id
@@ -38,7 +51,8 @@ class LocalFiles:
         if not _needs_saving(status, includes_suspended):
             if not saved and status.phase == "active" and status.archive_state != "rehearsal":
                 # The archive has the credentials. `list_lost_federations` needs only the name.
-                self._states.save_state(SavedState.from_clients(0, name, status, []))
+                with _warn_if_unsaved():
+                    self._states.save_state(SavedState.from_clients(0, name, status, []))
             return None
         time_s, clients, status = time.time(), self._admin.list_clients(name), self._admin.get_phase(name)
         if status.history_id != history_id or not _needs_saving(status, includes_suspended):
@@ -54,8 +68,39 @@ class LocalFiles:
             keeps_old = cause or old != saved or is_suspended
             return old.add_credentials(new) if keeps_old else new.add_credentials(old)
 
-        self._states.save_state(SavedState.from_clients(time_s, name, status, clients), merge_states)
+        state = SavedState.from_clients(time_s, name, status, clients)
+        with _warn_if_unsaved(is_required):
+            self._states.save_state(state, merge_states)
         return cause
+
+    def save_resumption(self, name: str, suspended: PhaseStatus) -> None:
+        """Replace the states that the resumption has read, since it has decided which changes count."""
+        status = self._admin.get_phase(name)
+        if not self._states or status.archive_state not in ("none", "rehearsal"):
+            self.save_federation(name, overwrites=True)
+            return
+        time_s, clients = time.time(), self._admin.list_clients(name)
+        state = SavedState.from_clients(time_s, name, status, clients)
+        with _warn_if_unsaved():
+            if status.archive_state == "none":
+                self._states.save_state(state)
+            for states, old in self._find_states(name, suspended, clients):
+                if old.is_partial and (
+                    status.archive_state == "none" or old.history_id == suspended.history_id
+                ):
+                    states.remove_partial_state(old)
+                elif status.archive_state == "none":
+                    states.save_state(state if state.origin_id else replace(state, history_id=old.history_id))
+                    states.remove_deletion_marks(old)
+
+    def save_invalidation(self, name: str) -> None:
+        """Save a change that has ended a token. Raises `ChangePendingError` if a restore would undo it."""
+        with _require_saving():
+            status = self._admin.find_phase(name) if self._states else None
+            if status and status.phase == "suspended" and status.archive_state == "none":
+                self._save_overrides(name, status)
+            else:
+                self.save_federation(name, is_required=True)
 
     def save_before_removal(self, name: str, status: PhaseStatus) -> int | None:
         """Save a federation that is about to be deleted or replaced, unless the cluster has an archive.
@@ -65,12 +110,9 @@ class LocalFiles:
         if status.archive_state != "none" or not (status.has_served or status.phase == "suspended"):
             return None
         if status.has_served:
-            self.save_federation(name, includes_suspended=True)
-        elif self._states:  # Of a backup that was never resumed, only the changes since its restore count.
-            clients = [client for client in self._admin.list_clients(name) if client.is_overriding]
-            if clients:
-                state = SavedState.from_clients(0, name, status, clients)
-                self._states.save_state(state, lambda new, old: old.add_credentials(new))
+            self.save_federation(name, includes_suspended=True, is_required=True)
+        else:
+            self._save_overrides(name, status)
         return status.credential_time_ms
 
     def check_federation(self, name: str) -> None:
@@ -93,18 +135,24 @@ class LocalFiles:
         if not self._states or not (states := self._list_serving_states(name)):
             return False
         for state in states:
-            self._states.save_state(replace(state, end=end), SavedState.add_credentials)
+            with _warn_if_unsaved():
+                self._states.save_state(replace(state, end=end), SavedState.add_credentials)
         return True
 
-    def clear_deletion(self, name: str, history_id: str) -> None:
-        """Undo `save_end` after a refused deletion, if the cluster still has `history_id`."""
-        if self._states and (status := self._admin.find_phase(name)) and status.history_id == history_id:
-            state = self._states.load_state(name, status.origin_id, history_id)
-            if state and state.end == "deleted":
-                self._states.save_state(replace(state, end=None), SavedState.add_credentials)
-                # A concurrent deletion may have ended meanwhile, and have relied on that mark.
-                if not self._admin.find_phase(name):
-                    self.save_end(name, "deleted")
+    @contextmanager
+    def mark_deletion(self, name: str, status: PhaseStatus) -> Iterator[None]:
+        """Enclose a deletion's request. Unless it is refused, a later resumption needs `undelete`.
+
+        Only a confirmed deletion sets the state's `end`, which is evidence of a rollback.
+        """
+        path = self._states and self._states.add_deletion_mark(name, status.origin_id, status.history_id)
+        try:
+            yield
+        except (ConflictError, InvalidRequestError, PermissionDeniedError):
+            if path:
+                path.unlink(missing_ok=True)
+            raise
+        self.save_end(name, "deleted")
 
     def list_lost_federations(self, present_names: Collection[str]) -> list[str]:
         """Return those that have served in this cluster, which has no record of them."""
@@ -121,42 +169,98 @@ class LocalFiles:
         return names
 
     def save_token_revocation(self, token_id: str) -> None:
-        if self._states:
-            self._states.save_token_revocation(token_id)
+        """Raises `ChangePendingError` if nothing else outside the cluster records it."""
+        try:
+            if self._states:
+                self._states.save_token_revocation(token_id)
+        except StateNotSavedError:
+            with _require_saving(), _warn_if_unsaved(not self._admin.get_cluster_status().archive):
+                raise
 
     def list_revoked_token_ids(self) -> set[str]:
-        return self._states.list_revoked_token_ids() if self._states else set()
+        directories = self._states.list_sibling_directories() if self._states else []
+        return {token_id for states in directories for token_id in states.list_revoked_token_ids()}
 
     def load_saved_changes(
         self, name: str, status: PhaseStatus, clients: list[ClientSummary]
     ) -> LocalChanges:
-        for history_id in filter(None, (status.history_id, status.source_id)):
-            if self._states and (state := self._states.load_state(name, status.origin_id, history_id)):
-                return state.create_changes(clients)
-        return LocalChanges()
+        if not (found := self._find_states(name, status, clients)):
+            return LocalChanges()
+        # The last restore has the highest floor, whatever the workstations' clocks say.
+        states = sorted((state for _, state in found), key=lambda each: (each.counter_floor, each.time_s))
+        changes = functools.reduce(SavedState.add_credentials, reversed(states)).create_changes(clients)
+        changes.extension_count = max(each.extension_count for each in states)
+        changes.is_deleted = any(
+            state.end == "deleted" or directory.list_deletion_marks(state) for directory, state in found
+        )
+        return changes
 
     def read_change_log(self, name: str, origin_id: str) -> ChangeLog:
         if self._log_path and self._log_path.exists():
             return legacy_logs.read_change_log(self._log_path, name, origin_id)
         return ChangeLog()
 
+    def _find_states(
+        self, name: str, status: PhaseStatus, clients: list[ClientSummary]
+    ) -> list[tuple[SavedStates, SavedState]]:
+        """Return the federation's states, with their directories, of all admin files beside this one."""
+        return [
+            (states, state)
+            for states in (self._states.list_sibling_directories() if self._states else [])
+            for state in states.list_states(name)
+            if state.describes_federation(status, clients)
+        ]
+
+    def _save_overrides(self, name: str, status: PhaseStatus) -> None:
+        """A suspended federation may be outdated, so only the changes during its suspension count."""
+        if self._states and (
+            clients := [each for each in self._admin.list_clients(name) if each.is_overriding]
+        ):
+            state = replace(SavedState.from_clients(0, name, status, clients), is_partial=True)
+            self._states.save_state(state, lambda new, old: old.add_credentials(new))
+
     def _list_serving_states(self, name: str) -> list[SavedState]:
-        states = [state for state in self._states.list_states(name) if not state.end] if self._states else []
+        states = (
+            [state for state in self._states.list_states(name) if not (state.end or state.is_partial)]
+            if self._states
+            else []
+        )
         cluster_id = self._admin.get_cluster_id() if states else ""
         return [state for state in states if get_cluster_id(state.history_id) == cluster_id]
 
 
 def copy_local_files(old_admin_path: Path, new_admin_path: Path) -> None:
-    new_directory = new_admin_path.with_suffix(saved_states.SUFFIX)
+    """Both files are `admin.toml`. The saved states of the other admin files beside it are copied too."""
     targets = {
-        path: new_directory / path.name
-        for path in old_admin_path.with_suffix(saved_states.SUFFIX).glob("*.json")
+        path: new_admin_path.parent / path.parent.name / path.name
+        for path in old_admin_path.parent.glob(f"*{saved_states.SUFFIX}/*@*")
     }
     targets[old_admin_path.with_suffix(legacy_logs.SUFFIX)] = new_admin_path.with_suffix(legacy_logs.SUFFIX)
     for source, target in targets.items():
         if source.exists():
             create_directory(target.parent, 0o700)
             write_atomically(target, source.read_bytes(), 0o600)
+
+
+@contextmanager
+def _warn_if_unsaved(is_required: bool = False) -> Iterator[None]:
+    try:
+        yield
+    except StateNotSavedError as error:
+        if is_required:
+            raise
+        _logger.warning("a restore will not know the last changes: %s", error)
+
+
+@contextmanager
+def _require_saving() -> Iterator[None]:
+    try:
+        yield
+    except StateNotSavedError as error:
+        raise ChangePendingError(
+            f"the change is in effect, but the cluster has no archive, so a restore would undo it: {error}. "
+            "Repeat the command with an admin file in a writable directory"
+        ) from error
 
 
 def _needs_saving(status: PhaseStatus, includes_suspended: bool = False) -> bool:

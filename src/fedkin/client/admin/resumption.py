@@ -58,7 +58,7 @@ class Resumption:
         confirm_changes(missing, True)
         self._repeat_local_changes(missing)
         dependent_ids = self._take_over_federation(request, bool(missing.rollbacks)).dependent_ids
-        self.files.save_federation(self.name, overwrites=True)
+        self.files.save_resumption(self.name, missing.status)
         self.admin.rebuild_models(self.name, dependent_ids)
 
     def _create_request(self, missing: MissingChanges) -> TakeOverRequest:

@@ -5,8 +5,9 @@ They lack what other callers have changed since, so they never make `trust_crede
 
 import hashlib
 import logging
-from collections.abc import Callable
-from contextlib import closing
+import secrets
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Literal
 
@@ -14,7 +15,7 @@ import msgspec
 
 from fedkin.client.admin.missing_changes import LocalChanges, select_missing_states
 from fedkin.protocol.admin import ClientSummary, CredentialState
-from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.errors import ConfigurationError, ConflictError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.messages import FederationSettings
@@ -24,12 +25,18 @@ from fedkin.protocol.transfer import Counter, PhaseStatus, UnixTime, get_cluster
 SUFFIX = ".federations"
 REVOCATION_SUFFIX = ".revoked"
 """Of an empty file whose stem is the `token_id` of a revoked named token."""
+_DELETION_SUFFIX = ".deleting"
+"""Of an empty file for each request for a deletion that may have been applied."""
 
 _logger = logging.getLogger("fedkin.client")
 
 
 class RolledBackError(ConflictError):
     """A serving federation is older than its saved state."""
+
+
+class StateNotSavedError(ConfigurationError):
+    """The directory of the saved states cannot be written."""
 
 
 class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1):
@@ -46,6 +53,10 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     end: Literal["deleted", "moved"] | None = None
     extension_count: Counter = 0
     rollback_log: RollbackLog = []
+    source_id: str = ""
+    """Of the import, if any."""
+    is_partial: bool = False
+    """Whether it has only the changes during one suspension. It has a file of its own then."""
 
     @classmethod
     def from_clients(
@@ -67,6 +78,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             },
             extension_count=status.extension_count,
             rollback_log=status.rollback_log,
+            source_id=status.source_id or "",
         )
 
     def add_credentials(self, other: "SavedState") -> "SavedState":
@@ -89,6 +101,19 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             )
         return changes
 
+    def describes_federation(self, status: PhaseStatus, clients: list[ClientSummary]) -> bool:
+        """A federation from before release 0.3.0 has no `origin_id`. Its cluster or a token identifies it."""
+        if self.origin_id or status.origin_id:
+            return self.origin_id == status.origin_id
+        if get_cluster_id(self.history_id) in map(
+            get_cluster_id, (status.history_id, status.source_id or "")
+        ):
+            return True
+        token_hashes = {each.token_hash for each in self.credentials.values()}
+        return self.source_id == status.source_id != "" or any(
+            each.token_hash and each.token_hash in token_hashes for each in clients
+        )
+
     def find_rollback(self, status: PhaseStatus, clients: list[ClientSummary]) -> str | None:
         """Return the evidence that a serving federation, which was read after this state, is older."""
         if client_ids := sorted(select_missing_states(self.credentials, clients)):
@@ -103,13 +128,17 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
 
 
 class SavedStates:
-    """A directory with one file for each federation. A file that cannot be read or written is a warning."""
+    """A directory with one file for each federation. Methods that write raise `StateNotSavedError`."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
 
     def load_state(self, name: str, origin_id: str, history_id: str) -> SavedState | None:
         return _read_state(self._get_path(name, origin_id, history_id))
+
+    def list_sibling_directories(self) -> list["SavedStates"]:
+        """Return this directory, and those of the other admin files beside this one."""
+        return [SavedStates(path) for path in sorted(self.directory.parent.glob(f"*{SUFFIX}"))]
 
     def list_states(self, name: str = "*") -> list[SavedState]:
         return list(filter(None, map(_read_state, sorted(self.directory.glob(f"{name}@*.json")))))
@@ -119,31 +148,57 @@ class SavedStates:
     ) -> None:
         """If the federation has a file, write the result of `merge` for `state` and the file's state."""
         path = self._get_path(state.federation, state.origin_id, state.history_id)
-        try:
-            create_directory(self.directory, 0o700)
-            with closing(FileLock.acquire(self.directory)):
-                previous = _read_state(path)
-                write_atomically(
-                    path, msgspec.json.encode(merge(state, previous) if previous else state), 0o600
-                )
-        except OSError as error:
-            _logger.warning("cannot write %s, so a restore will not repeat the last changes: %s", path, error)
+        if state.is_partial:
+            path = _get_partial_path(path, state.history_id)
+        with self._prepare_write(path), closing(FileLock.acquire(self.directory)):
+            if not (previous := _read_state(path)) and path.exists():  # Its changes may be recoverable.
+                path.rename(path.with_suffix(f".{secrets.token_hex(4)}.unreadable"))
+            write_atomically(path, msgspec.json.encode(merge(state, previous) if previous else state), 0o600)
 
     def save_token_revocation(self, token_id: str) -> None:
-        path = self.directory / f"{token_id}{REVOCATION_SUFFIX}"
-        try:
-            create_directory(self.directory, 0o700)
+        with self._prepare_write(path := self.directory / f"{token_id}{REVOCATION_SUFFIX}"):
             write_atomically(path, b"", 0o600)
-        except OSError as error:
-            _logger.warning("cannot write %s, so no status will detect a loss of it: %s", path, error)
+
+    def add_deletion_mark(self, name: str, origin_id: str, history_id: str) -> Path:
+        """Return the mark of one request, which only the refusal of that request may remove."""
+        suffix = f".{secrets.token_hex(8)}{_DELETION_SUFFIX}"
+        with self._prepare_write(path := self._get_path(name, origin_id, history_id).with_suffix(suffix)):
+            write_atomically(path, b"", 0o600)
+        return path
+
+    def list_deletion_marks(self, state: SavedState) -> list[Path]:
+        stem = self._get_path(state.federation, state.origin_id, state.history_id).stem
+        return list(self.directory.glob(f"{stem}.*{_DELETION_SUFFIX}"))
+
+    def remove_deletion_marks(self, state: SavedState) -> None:
+        for path in self.list_deletion_marks(state):
+            with self._prepare_write(path):
+                path.unlink(missing_ok=True)
+
+    def remove_partial_state(self, state: SavedState) -> None:
+        path = self._get_path(state.federation, state.origin_id, state.history_id)
+        with self._prepare_write(path := _get_partial_path(path, state.history_id)):
+            path.unlink(missing_ok=True)
 
     def list_revoked_token_ids(self) -> set[str]:
         return {path.stem for path in self.directory.glob(f"*{REVOCATION_SUFFIX}")}
+
+    @contextmanager
+    def _prepare_write(self, path: Path) -> Iterator[None]:
+        try:
+            create_directory(self.directory, 0o700)
+            yield
+        except OSError as error:
+            raise StateNotSavedError(f"cannot write {path}: {error}") from error
 
     def _get_path(self, name: str, origin_id: str, history_id: str) -> Path:
         """Before release 0.3.0 a federation got no `origin_id`, so only its cluster identifies it."""
         identity = origin_id or get_cluster_id(history_id)
         return self.directory / f"{name}@{hashlib.sha256(identity.encode()).hexdigest()[:16]}.json"
+
+
+def _get_partial_path(path: Path, history_id: str) -> Path:
+    return path.with_suffix(f".{hashlib.sha256(history_id.encode()).hexdigest()[:16]}.json")
 
 
 def _read_state(path: Path) -> SavedState | None:
