@@ -10,7 +10,7 @@ from contextlib import suppress
 
 import structlog
 
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
 from fedkin.cluster.replica_check import ReplicaCheck
 from fedkin.ledger.records import ArchiveRecord
 from fedkin.object_store import ObjectStoreError, check_conditional_writes, open_store
@@ -26,6 +26,7 @@ from fedkin.server.archive.objects import (
 )
 from fedkin.server.archive.revocations import TokenRevocations
 from fedkin.server.archive.writer import UnconfirmedMoveError, Writer
+from fedkin.server.runtime.jobs import Job, JobKey
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import list_unarchived_names
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
@@ -43,8 +44,31 @@ _MAX_ERROR_LENGTH = 500
 _logger = structlog.get_logger()
 
 
+class _WritingJob(Job):
+    """Gives a node the turn to write. `Archiver.run` has the cycles, since a change must not wait for a poll."""
+
+    def __init__(self, context: NodeContext, has_work: asyncio.Event) -> None:
+        self._context, self._has_work = context, has_work
+
+    @staticmethod
+    def is_preferred(status: PeerStatus) -> bool:
+        return status.has_quorum and bool(status.archive_id) and not status.archive_error
+
+    def get_progress(self) -> object:
+        state = self._context.state
+        chains = (each.lifecycle.chain for each in state.federations.values())
+        return sum(chain.next_index for chain in chains if chain), len(state.cluster.archive.final_records)
+
+    def is_pending(self) -> bool:
+        return bool(list_unarchived_names(self._context.state))
+
+    async def run_step(self) -> float:
+        self._has_work.set()
+        return math.inf
+
+
 class Archiver:
-    """The first serving node that can use the archive writes to it. The others only probe it."""
+    """The node whose turn it is writes to the archive, and so does one with an error. The others probe it."""
 
     def __init__(self, context: NodeContext, url: str, replica_check: ReplicaCheck) -> None:
         self._context = context
@@ -62,14 +86,25 @@ class Archiver:
         """The rest of the present pass over all chains."""
         self._is_pass_urgent = False
         self._chain_errors: dict[str, str] = {}
+        self._job = _WritingJob(context, self.has_work)
 
     async def run(self) -> None:
+        jobs, key = self._context.jobs, JobKey("archive")
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(jobs.run_jobs(key.kind, lambda: [key], self._create_job, FAILURE_TIMEOUT_S))
+            tasks.create_task(jobs.run_task("archive_cycle", self._run_cycles))
+
+    def _create_job(self, key: JobKey) -> Job:
+        self._job = _WritingJob(self._context, self.has_work)
+        return self._job
+
+    async def _run_cycles(self) -> None:
         context, interval_s = self._context, self._context.config.archive_interval_s
         while True:
             self.has_work.clear()
             is_attached = bool(context.state.cluster.archive.archive_id)
             try:
-                if context.is_serving and (self.error or self._is_first_usable_node()):
+                if context.is_serving and (self.error or self._job.has_turn):
                     await self._run_cycle()
                 else:
                     await self.probe_archive(_INTERVALS_PER_PROBE * interval_s)
@@ -146,16 +181,6 @@ class Archiver:
         for start in range(0, len(names), _MAX_CHAINS_PER_CYCLE):
             await self.writer.write_progress()
             await self._process_chains(names[start:][:_MAX_CHAINS_PER_CYCLE], self._chains.verify_chain)
-
-    def _is_first_usable_node(self) -> bool:
-        context = self._context
-        return not any(
-            index < context.config.node_index
-            and status.has_quorum
-            and status.archive_id
-            and not status.archive_error
-            for index, status in context.peers.get_serving_nodes().items()
-        )
 
     async def _run_cycle(self) -> None:
         context, archive = self._context, self._context.state.cluster.archive

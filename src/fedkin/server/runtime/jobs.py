@@ -16,7 +16,7 @@ from typing import NamedTuple
 import structlog
 import xxhash
 
-from fedkin.cluster.network.peers import Peers
+from fedkin.cluster.network.peers import Peers, PeerStatus
 from fedkin.protocol.errors import FedkinError
 
 PROGRESS_TIMEOUT_S = 10.0
@@ -46,6 +46,11 @@ class Job(ABC):
     """Set by the runner, which cancels no step. A long step returns once it is False."""
     due_time = 0.0
     """The monotonic time of the next step. The runner sets it after each step, and a job may lower it."""
+
+    @staticmethod
+    def is_preferred(status: PeerStatus) -> bool:
+        """The other nodes come last in the ranking. That only saves their timeouts: it excludes none."""
+        return status.has_quorum
 
     @abstractmethod
     def get_progress(self) -> object:
@@ -126,14 +131,19 @@ class JobRunner:
             if not schedules[key].is_running:
                 del schedules[key]
                 self._errors.pop(key, None)
-        nodes = tuple((index, each.has_quorum) for index, each in self._peers.get_serving_nodes().items())
+        statuses = self._peers.get_serving_nodes()
+
+        @functools.cache
+        def list_nodes(is_preferred: Callable[[PeerStatus], bool]) -> tuple[tuple[int, bool], ...]:
+            return tuple((index, is_preferred(status)) for index, status in statuses.items())
+
         for key in keys:
             schedule = schedules.get(key) or schedules.setdefault(key, _Schedule())
             try:
                 if not (job := schedule.job):
                     job = schedule.job = create_job(key)
                     schedule.waiting_since = time.monotonic()
-                ranking = rank_nodes(nodes, key.federation if job.is_spread else None)
+                ranking = rank_nodes(list_nodes(job.is_preferred), key.federation if job.is_spread else None)
                 had_turn, job.has_turn = job.has_turn, self._update_turn(key, schedule, job, ranking)
             except Exception as error:
                 self._record_error(key, error)
@@ -196,15 +206,15 @@ class JobRunner:
 
 @functools.lru_cache(maxsize=8192)
 def rank_nodes(nodes: tuple[tuple[int, bool], ...], federation: str | None) -> tuple[int, ...]:
-    """`nodes` has each index with `has_quorum`, which only saves a timeout: no flag excludes a node.
+    """`nodes` has each index with `Job.is_preferred`.
 
     With `federation`, rendezvous hashing moves only the jobs of a node that fails or returns.
     """
 
     def get_sort_key(node: tuple[int, bool]) -> tuple[bool, int]:
-        index, has_quorum = node
+        index, is_preferred = node
         if federation is None:
-            return not has_quorum, index
-        return not has_quorum, -xxhash.xxh3_64_intdigest(f"{federation}/{index}".encode())
+            return not is_preferred, index
+        return not is_preferred, -xxhash.xxh3_64_intdigest(f"{federation}/{index}".encode())
 
     return tuple(index for index, _ in sorted(nodes, key=get_sort_key))
