@@ -24,3 +24,6 @@ An exception is kept with its job's key, logged once as `job_delayed` or `job_fa
 **Cost.** A job that is slow but healthy, such as the search for the sources of a very large rollback, runs on one more node after each 10 s. A fault that a flag used to announce now delays a job by up to 10 s for each failed node before it.
 
 **Tests.** `tests/server/test_jobs.py` and `tests/replacement/test_completion.py`.
+
+**The elections that stay.** A step of a resize needs only a commit, which a node with a quorum can make. A second node with another view of the peers would suspend what the first has started.
+The trim of the log runs before a node serves, and the ledger does not show its progress.

@@ -105,6 +105,8 @@ def _compare_source(admin: AdminClient, federation: str, model: ModelInfo) -> li
     name = f"version {source.version} of {source.client_id}"
     if replacement.is_exact and (model.digest, model.lineage) != (source.digest, source.lineage):
         return [f"the digest or the lineage differs from that of its source, {name}"]
+    if replacement.kind == "rollback" and [entry.client_id for entry in model.lineage] == [model.client_id]:
+        return []  # It may be an upload that had no model at the point.
     inputs = {(entry.client_id, entry.sequence) for entry in source.lineage}
     return [
         f"upload {entry.sequence} of {entry.client_id} is no input of its source, {name}"

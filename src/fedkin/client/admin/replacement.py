@@ -82,11 +82,16 @@ class ReplacementApi(AdminApi):
         """Return the partition of `like`. It raises before an enrollment what `set_first_model` would."""
         if not (source := self.find_client(federation, like)):
             raise NotFoundError(f"client {like!r} is not enrolled in federation {federation!r}")
-        if not (source.token_hash and source.version):
+        if not (source.token_hash and (source.last_upload_time_s or self._has_lineage(federation, like))):
             raise ConflictError(f"client {like!r} is revoked, or has no model yet")
         if partition not in (None, source.partition):
             raise ConflictError(f"client {like!r} is in partition {source.partition!r}, not in {partition!r}")
         return source.partition
+
+    def _has_lineage(self, federation: str, client_id: str) -> bool:
+        """A restore, an erasure or a rollback also gives the initial parameters a version above 0."""
+        version = self.get_client_status(federation, client_id).version
+        return bool(self.get_lineage(federation, client_id, version).lineage)
 
     def set_first_model(self, federation: str, client_id: str, *, like: str) -> Replacement:
         """Give a client that has not uploaded the current model of the client `like`, with its lineage."""

@@ -340,7 +340,9 @@ class StateDirectory:
                 state.acknowledged_sequence + 1,
             )
             state = msgspec.structs.replace(state, uploads=(entry,))
-        if state.base_version is None and (version := state.version) is not None:  # Formats 1 to 3.
+        if state.base_version is None and state.version is not None:  # Formats 1 to 3.
+            # A floor without a digest is from a status, so the caller's model may precede any rollback.
+            version = state.version if state.version_digest else 0
             uploads = tuple(msgspec.structs.replace(each, base_version=version) for each in state.uploads)
             state = msgspec.structs.replace(state, base_version=version, uploads=uploads)
         return state

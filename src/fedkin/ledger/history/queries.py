@@ -46,6 +46,13 @@ class History:
         rows = self._find_client_rows(federation, UPLOADS, client_id, sequence + 1, 1, 1).rows
         return next(iter(create_uploads(federation, rows)), None)
 
+    def list_client_uploads(
+        self, federation: str, client_id: str, max_sequence: int, limit: int
+    ) -> list[Upload]:
+        """Return a client's uploads with the highest sequences up to `max_sequence`, the highest first."""
+        rows = self._find_client_rows(federation, UPLOADS, client_id, max_sequence, -1, limit).rows
+        return create_uploads(federation, rows)
+
     def list_models(self, federation: str, client_id: str, max_version: int, limit: int) -> list[Model]:
         """Return a client's newest models up to `max_version`, newest first."""
         batch = self._find_client_rows(federation, MODELS, client_id, max_version, -1, limit)

@@ -45,7 +45,7 @@ _logger = structlog.get_logger()
 
 
 class _WritingJob(Job):
-    """Gives a node the turn to write. `Archiver.run` has the cycles, since a change must not wait for a poll."""
+    """Gives a node the turn to write. The cycles are separate, since a change must not wait for a poll."""
 
     def __init__(self, context: NodeContext, has_work: asyncio.Event) -> None:
         self._context, self._has_work = context, has_work

@@ -275,7 +275,8 @@ class ClientRoutes:
             else create_initial_model(runtime, client, 0).info.digest
         )
         is_current = not client.needs_model and _matches_etag(etag, format_etag(client.version, digest))
-        if not is_current or client.version < (min_version or 0):
+        # The full read records that the client has the model of a rollback.
+        if not is_current or client.version < (min_version or 0) or client.has_unread_rollback:
             return None
         return self._create_model_headers(client.version, digest, is_stale=False)
 

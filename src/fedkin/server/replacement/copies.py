@@ -16,7 +16,7 @@ from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.completeness import COUNT_MASK
 from fedkin.protocol.concurrency import gather_calls
 from fedkin.protocol.errors import FedkinError, UnavailableError
-from fedkin.protocol.schema import Bytes
+from fedkin.protocol.schema import FLOAT_DTYPES, Bytes
 from fedkin.protocol.transfer import MAX_COUNTER
 from fedkin.server.holder.reader import UploadLostError, UploadReader
 from fedkin.server.replacement.sources import Source
@@ -64,25 +64,45 @@ def plan_copy(
     federation: Federation, client: Client, source: Source, uploads: Mapping[int, Upload]
 ) -> CopyPlan:
     """Leave out the inputs that a new version of `client` cannot have, and those that `uploads` lacks."""
-    if not (model := source.model) or source.client.is_version_erased(source.version):
-        is_exact = not (model or source.is_erased or source.is_expired)
-        return CopyPlan(client, client.version, source, [], [], is_exact, source.is_expired)
-    inputs, weights, has_expired_input = [], [], False
-    for upload_id, weight in zip(upload_ids := model.get_upload_ids(), model.get_weights(), strict=True):
+    model, is_exact = source.model, not (source.upload or source.is_erased or source.is_expired)
+    upload_ids, all_weights = (model.get_upload_ids(), model.get_weights()) if model else ([], [])
+    has_expired_input = source.is_expired
+    if source.upload and _is_readable(federation, uploads.get(source.upload.upload_id)):
+        upload_ids, all_weights = [source.upload.upload_id], [1.0]
+    elif source.upload:
+        has_expired_input = True
+    if model and source.client.is_version_erased(source.version):
+        return CopyPlan(client, client.version, source, [], [], False, False)
+    inputs, weights = [], []
+    for upload_id, weight in zip(upload_ids, all_weights, strict=True):
         upload = uploads.get(upload_id)
         if upload and not is_input_permitted(
             client, federation.clients[upload.client_id], _clamp_sequence(upload)
         ):
             continue
-        if upload and upload.attempt_id and federation.retention.is_retained(upload_id):
+        if upload and _is_readable(federation, upload):
             inputs.append(upload)
             weights.append(weight)
         else:
             has_expired_input = True
-    if not (is_exact := len(inputs) == len(upload_ids)) and inputs:
-        bits = (np.array(weights) / sum(weights)).view(np.int64)
+    if inputs and inputs[0].upload_id != upload_ids[0] and _depends_on_first_input(federation):
+        inputs, weights = [], []
+    if len(inputs) < len(upload_ids):
+        is_exact, bits = False, (np.array(weights) / sum(weights)).view(np.int64)
         weights = (bits & ~COUNT_MASK | len(inputs) - 1).view(np.float64).tolist()
     return CopyPlan(client, client.version, source, inputs, weights, is_exact, has_expired_input)
+
+
+def _is_readable(federation: Federation, upload: Upload | None) -> bool:
+    return bool(upload and upload.attempt_id and federation.retention.is_retained(upload.upload_id))
+
+
+def _depends_on_first_input(federation: Federation) -> bool:
+    """A blend has the shape of its first input, and a copy of its tensors that are not floating-point."""
+    definition = federation.definition
+    return bool(definition.earlier_shapes) or any(
+        tensor.dtype not in FLOAT_DTYPES for tensor in definition.tensors
+    )
 
 
 def _clamp_sequence(upload: Upload) -> int:

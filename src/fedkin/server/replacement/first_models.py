@@ -4,10 +4,10 @@ from typing import Literal
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import CopiedModelsRecord
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.errors import ConflictError, OutcomeUnknownError, UnavailableError
 from fedkin.server.operations.history import HistoryFinder
-from fedkin.server.replacement.copies import ModelCopier, plan_copy
+from fedkin.server.replacement.copies import CopyPlan, ModelCopier, plan_copy
 from fedkin.server.replacement.sources import Source
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
@@ -38,7 +38,7 @@ class FirstModels:
             )
 
     async def remove_erased_inputs(self, runtime: FederationRuntime, client: Client) -> None:
-        """Try to commit a version with the remaining inputs of the client's model."""
+        """Try to commit a version without erased inputs, in which latest uploads replace the old ones."""
         try:
             await self._commit_copy(runtime, client, client, None)
         except OutcomeUnknownError as error:
@@ -50,12 +50,49 @@ class FirstModels:
         federation, version, model = runtime.federation, client.version, source.model
         assert model
         history = federation.lifecycle.history_key
-        uploads = {each.upload_id: each for each in await self._history.find_inputs(runtime, model) or ()}
-        if client.version != version:
+        inputs = await self._history.find_inputs(runtime, model)
+        if kind and not (inputs and source.model == model):
+            return False
+        uploads = {
+            each.upload_id: each for each in inputs or () if not await self._is_discarded(runtime, each)
+        }
+        owners = (federation.clients[each.client_id] for each in uploads.values())
+        if client.version != version or any(each.is_fenced for each in owners):
             return False
         plan = plan_copy(federation, client, Source(source, model.version, model), uploads)
-        if kind and plan.has_expired_input:  # The source has a later model by now.
-            return False
+        if not kind:
+            plan = _replace_old_inputs(federation, plan)
+            if plan.is_exact and not client.has_erased_input:
+                return False
         copy = await ModelCopier(runtime, self._coordinator).create_copy(plan, kind)
         record = CopiedModelsRecord(federation.name, history, [copy], get_time_ms())
         return (await self._context.ledger.commit(record)).verdict is Verdict.APPLIED
+
+    async def _is_discarded(self, runtime: FederationRuntime, upload: Upload) -> bool:
+        """Whether a rollback of its client has returned to before `upload`, and none has undone that."""
+        owner = runtime.federation.clients[upload.client_id]
+        version = owner.version
+        for replacement in reversed(owner.replacements):
+            if replacement.kind != "rollback" or replacement.version > version:
+                continue
+            if upload.sequence > replacement.sequence:
+                return False
+            if replacement.is_initial:
+                return True
+            restored = await self._history.find_model(runtime, owner.client_id, replacement.version)
+            if not restored or upload.upload_id >= restored.own_upload_id:
+                return bool(restored and upload.upload_id > restored.own_upload_id)
+            version = replacement.source_version
+        return False
+
+
+def _replace_old_inputs(federation: Federation, plan: CopyPlan) -> CopyPlan:
+    """Release the superseded uploads that only models retain. The first input gives the shape, and stays."""
+    inputs = plan.inputs[:1] + [
+        federation.clients[each.client_id].upload or each
+        if each.upload_id <= federation.retention.upload_horizon
+        else each
+        for each in plan.inputs[1:]
+    ]
+    is_unchanged = [each.upload_id for each in inputs] == [each.upload_id for each in plan.inputs]
+    return plan._replace(inputs=inputs, is_exact=plan.is_exact and is_unchanged)

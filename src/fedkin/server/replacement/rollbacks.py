@@ -23,7 +23,8 @@ from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.replacement.copies import CopyPlan, plan_copy
-from fedkin.server.replacement.sources import Source, find_inputs, find_point, find_sources
+from fedkin.server.replacement.points import PointFinder
+from fedkin.server.replacement.sources import Source, add_unblended_uploads, find_inputs, find_sources
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_history_id, get_time_ms
 
@@ -47,6 +48,9 @@ async def load_sources(
     replica.check_absence()
     sources = await asyncio.to_thread(find_sources, replica.database.history, federation, point, versions)
     uploads = await asyncio.to_thread(find_inputs, replica.database.history, federation.name, sources)
+    sources = await asyncio.to_thread(
+        add_unblended_uploads, replica.database.history, federation.name, point, sources, uploads
+    )
     if context.state.federations.get(federation.name) is not federation:
         raise UnavailableError(f"this node's state of federation {federation.name!r} was replaced meanwhile")
     return Sources(sources, uploads)
@@ -179,9 +183,8 @@ class RollbackService:
                 "restore: let that command finish, or repeat it"
             )
         await replica.sync_history()
-        return await asyncio.to_thread(
-            find_point, replica.database.history, federation.name, target, last_upload_id, round_id
-        )
+        finder = PointFinder(replica.database.history, federation, last_upload_id, round_id)
+        return await asyncio.to_thread(finder.find_point, target)
 
     def _describe_status(self, federation: Federation) -> RollbackStatus:
         history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
@@ -212,7 +215,10 @@ def _is_current_rollback(copy: CopyPlan) -> bool:
     """Whether the client is unchanged since a rollback to the same source, which had all inputs of `copy`."""
     client, source, model = copy.client, copy.source, copy.client.model
     input_ids = set(model.get_upload_ids() if model else ())
-    return input_ids.issuperset(each.upload_id for each in copy.inputs) and any(
+    source_ids = source.model.get_upload_ids() if source.model else []
+    source_ids += [source.upload.upload_id] if source.upload else []
+    has_same_inputs = {each.upload_id for each in copy.inputs} <= input_ids <= set(source_ids)
+    return (has_same_inputs or source.is_expired) and any(
         (last.kind, last.source_version, last.version, last.sequence)
         == ("rollback", source.version, client.version, client.highest_sequence)
         for last in client.replacements[-1:]
@@ -225,11 +231,14 @@ def _list_expired_ids(federation: Federation, sources: list[Source], uploads: di
     expired_ids = {upload_id for upload_id in uploads if not retention.is_retained(upload_id)}
     return [
         client.client_id
-        for client, version, model, *_ in sources
-        if model
-        and (
-            (expired_ids and not expired_ids.isdisjoint(model.get_upload_ids()))
-            or (model.round_id <= retention.history_horizon and version != client.version)
+        for client, version, model, *_, upload in sources
+        if (upload and upload.upload_id in expired_ids)
+        or (
+            model
+            and (
+                (expired_ids and not expired_ids.isdisjoint(model.get_upload_ids()))
+                or (model.round_id <= retention.history_horizon and version != client.version)
+            )
         )
     ]
 

@@ -1,18 +1,16 @@
 """Finds the version that each client had at a point of the history. Every function blocks: use a thread."""
 
-import bisect
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from fedkin.ledger.history.queries import History
+from fedkin.ledger.history.queries import ROWS_PER_PAGE, History
 from fedkin.ledger.history.rows import MAX_KEY, create_models
 from fedkin.ledger.replacement_types import RollbackPoint
+from fedkin.ledger.rules.replacement import MAX_REPLACEMENT_COUNT
 from fedkin.ledger.state import Client, Federation, Model, Upload
-from fedkin.protocol.messages import Replacement
-from fedkin.protocol.replacement import RollbackTarget
-from fedkin.protocol.transfer import MAX_COUNTER
 
 _FIRST_SCAN_POSITION_COUNT = 64
 _ROWS_PER_LOOKUP = 100
@@ -28,46 +26,21 @@ class Source(NamedTuple):
     """None for the initial parameters, and if the lineage is erased or expired."""
     is_erased: bool = False
     is_expired: bool = False
-
-
-def find_point(
-    history: History, name: str, target: RollbackTarget, last_upload_id: int, round_id: int
-) -> RollbackPoint:
-    """`history` has the uploads up to `last_upload_id`, and `round_id` is the current round."""
-
-    def find_next_upload(after_id: int) -> Upload | None:
-        return next(iter(history.list_uploads(name, after_id, last_upload_id, 1)), None)
-
-    def is_followed_by_later_upload(upload_id: int) -> bool:
-        if not (upload := find_next_upload(upload_id)):
-            return True
-        if target.time_s is None:
-            return upload.round_id > (target.round_id or 0)
-        return upload.received_at_s > target.time_s
-
-    upload_id = bisect.bisect_left(range(last_upload_id), True, key=is_followed_by_later_upload)
-    kept, later = find_next_upload(upload_id - 1) if upload_id else None, find_next_upload(upload_id)
-    if target.time_s is None:
-        round_id, time_ms = target.round_id or 0, MAX_COUNTER
-    else:
-        round_id, time_ms = later.round_id - 1 if later else round_id, int(1000 * target.time_s)
-    return RollbackPoint(round_id, upload_id, kept.round_id if kept else 0, time_ms)
+    upload: Upload | None = None
+    """The client's latest upload at the point, if no version had it yet."""
 
 
 def find_sources(
     history: History, federation: Federation, point: RollbackPoint, versions: Mapping[int, int]
 ) -> list[Source]:
     """`versions` has the clients by index, each with a version up to which `history` has its models."""
-    position, progress = (
-        point.upload_round_id - federation.lifecycle.round_offset,
-        federation.lifecycle.imported,
-    )
-    if progress and progress.summary and point.upload_round_id <= progress.summary.round_id:
+    position = point.upload_round_id - federation.lifecycle.round_offset
+    if _is_imported(federation, point.upload_round_id):
         position = 0  # Imported models have the positions of their import.
     later_versions, targets = _find_later_versions(history, federation.name, point, position), []
     for index, version in versions.items():
         client = federation.clients_by_index[index]
-        later = [each.version for each in client.replacements if _is_later_replacement(point, each)]
+        later = [each.version for each in client.replacements if each.round_id > point.round_id]
         later_version, later_digest = later_versions.get(client.client_id.encode(), (MAX_KEY, b""))
         targets.append((client, min(version + 1, later_version, *later) - 1, later_digest.hex()))
     earlier_versions = {
@@ -86,6 +59,42 @@ def find_inputs(history: History, name: str, sources: Iterable[Source]) -> dict[
     return {upload.upload_id: upload for upload in history.find_uploads(list(upload_ids), name)}
 
 
+def add_unblended_uploads(
+    history: History, name: str, point: RollbackPoint, sources: list[Source], uploads: dict[int, Upload]
+) -> list[Source]:
+    """Set `Source.upload`, and add it to `uploads`, which has the sources' inputs."""
+    later_sequences, after_id = defaultdict[bytes, list[int]](list), point.upload_id
+    while len(rows := history.list_rows(name, after_id, MAX_KEY, ROWS_PER_PAGE)):
+        for client_id, sequence in rows[["client_id", "sequence"]].tolist():
+            later_sequences[client_id].append(sequence)
+        after_id = int(rows["upload_id"][-1])
+
+    def add_upload(source: Source) -> Source:
+        client, first = source.client, uploads.get(source.model.own_upload_id) if source.model else None
+        if source.is_erased or source.is_expired or (source.model and not first):
+            return source
+        floor = max(
+            client.erased_sequence,
+            first.sequence if first and first.client_id == client.client_id else 0,
+            *(each.sequence for each in client.replacements if each.version <= source.version),
+        )
+        sequences = [each for each in later_sequences.get(client.client_id.encode(), ()) if each > floor]
+        # It may have uploads that are later than the synced history.
+        highest_sequence = client.highest_sequence
+        limit = len(sequences) + 1
+        while highest_sequence - floor > len(sequences) and (
+            found := history.list_client_uploads(name, client.client_id, highest_sequence, limit)
+        ):
+            if upload := next((each for each in found if each.upload_id <= point.upload_id), None):
+                if upload.sequence <= floor:
+                    break
+                return source._replace(upload=uploads.setdefault(upload.upload_id, upload))
+            highest_sequence, sequences = found[-1].sequence - 1, []
+        return source
+
+    return list(map(add_upload, sources))
+
+
 def _find_source(
     history: History,
     federation: Federation,
@@ -96,19 +105,67 @@ def _find_source(
     model: Model | None,
 ) -> Source:
     """`model` is that of `version`, if the caller has it."""
-    if client.is_initial_version(version):
+    may_be_copy = _may_be_forgotten_copy(client, version)
+    if client.is_initial_version(version) and not may_be_copy:
         return Source(client, version, None)
     if client.is_version_erased(version):
         return Source(client, version, None, is_erased=True)
     if not (model := model or client.model) or model.version != version:
         model = next(iter(history.list_models(federation.name, client.client_id, version, 1)), None)
+    if may_be_copy and not (model and model.version == version and not model.time_ms):
+        return Source(client, version, None, is_expired=True)  # Only the model of a round has no time.
     # A restore skips versions, and gives the next one the same model.
     if model and (model.version == version or model.blend.digest == next_digest):
-        if not _is_later(point, max(model.get_upload_ids()), model.time_ms):
+        if max(model.get_upload_ids()) <= point.upload_id:
+            model = _skip_later_rebuilds(history, federation, point, client, model)
             return Source(client, model.version, model)
     elif model or not (federation.retention.history_horizon or federation.lifecycle.imported):
         return Source(client, version, None)  # No lineage is missing, so it had none.
+    elif _precedes_first_upload(history, federation.name, point, client, version):
+        return Source(client, version, None)
     return Source(client, version, None, is_expired=True)
+
+
+def _may_be_forgotten_copy(client: Client, version: int) -> bool:
+    """Such a copy has the inputs of an earlier round, and nothing tells its own round."""
+    kept = client.replacements
+    return len(kept) == MAX_REPLACEMENT_COUNT and kept[0].version < version < kept[1].version
+
+
+def _precedes_first_upload(
+    history: History, name: str, point: RollbackPoint, client: Client, version: int
+) -> bool:
+    """Whether the client had neither an upload nor a copied model, as after its enrollment in a restore."""
+    if any(each.version <= version and not each.is_initial for each in client.replacements):
+        return False
+    first_sequence = max(client.erased_sequence + 1, *client.used_sequences[:1], 1)
+    upload = history.find_upload(name, client.client_id, first_sequence)
+    return upload.upload_id > point.upload_id if upload else first_sequence > client.highest_sequence
+
+
+def _skip_later_rebuilds(
+    history: History, federation: Federation, point: RollbackPoint, client: Client, model: Model
+) -> Model:
+    """An upload's first model counts toward the round of its last input, but a further one toward its own."""
+    has_positions = not _is_imported(federation, point.round_id)
+    while (
+        model.time_ms
+        and all(each.version != model.version for each in client.replacements)
+        and (
+            federation.get_round_id(model.round_id) > point.round_id
+            if has_positions
+            else model.time_ms > point.time_ms
+        )
+        and (earlier := history.list_models(federation.name, client.client_id, model.version - 1, 1))
+        and earlier[0].own_upload_id == model.own_upload_id
+    ):
+        model = earlier[0]
+    return model
+
+
+def _is_imported(federation: Federation, round_id: int) -> bool:
+    progress = federation.lifecycle.imported
+    return bool(progress and progress.summary and round_id <= progress.summary.round_id)
 
 
 def _find_later_versions(
@@ -119,7 +176,7 @@ def _find_later_versions(
     for rows, neighbor_ids, _ in history.iterate_models(name, position, MAX_KEY):
         last_ids = rows["own_upload_id"].copy()
         np.maximum.at(last_ids, np.repeat(np.arange(len(rows)), rows["neighbor_count"]), neighbor_ids)
-        later_rows = rows[_is_later(point, last_ids, rows["time_ms"])]
+        later_rows = rows[last_ids > point.upload_id]
         for client_id, version, digest in later_rows[["client_id", "version", "digest"]].tolist():
             if version < found.get(client_id, (MAX_KEY,))[0]:
                 found[client_id] = version, digest
@@ -140,12 +197,3 @@ def _find_recent_models(
             row_count += len(is_found)
         position, position_count = position - position_count, 2 * position_count
     return models
-
-
-def _is_later(point: RollbackPoint, last_input_id: Any, time_ms: Any) -> Any:
-    """A late model counts toward the round of its last input. The arguments may be arrays."""
-    return (last_input_id > point.upload_id) | (time_ms > point.time_ms)
-
-
-def _is_later_replacement(point: RollbackPoint, replacement: Replacement) -> bool:
-    return replacement.round_id > point.round_id or replacement.time_ms > point.time_ms

@@ -4,7 +4,10 @@ A client that states no base version is taken to have the last model that it has
 version floor that it states.
 """
 
+import functools
+import itertools
 import time
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
@@ -13,6 +16,7 @@ from fedkin.ledger.records import ModelReadRecord
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import (
+    InvalidUploadError,
     ModelReplacedError,
     OutcomeUnknownError,
     OverloadedError,
@@ -45,7 +49,11 @@ async def check_base_version(
     base_version = _get_base_version(client, stated_version, min_version)
     if not contains_sequence(client.used_sequences, sequence):
         if base_version < client.min_base_version and not client.is_fenced:
-            raise ModelReplacedError(
+            # A client that repeats a finally refused upload does not know that code, and would repeat it
+            # before every read. Every client drops an invalid upload.
+            key = runtime.federation.federation_id, client.index, sequence
+            is_repeated = stated_version is None and next(_get_refusal_counter(key))
+            raise (InvalidUploadError if is_repeated else ModelReplacedError)(
                 f"a rollback has replaced the models of client {client.client_id!r} before version "
                 f"{client.min_base_version}, so upload {sequence} is refused: train from the current model"
             )
@@ -67,6 +75,11 @@ async def record_model_read(context: NodeContext, caller: Caller, client: Client
         raise UnavailableError(str(error)) from error
     if outcome.verdict is Verdict.NOT_ACTIVE:
         raise UnavailableError(outcome.verdict.value)
+
+
+@functools.lru_cache(maxsize=2**16)
+def _get_refusal_counter(upload_key: tuple[int, int, int]) -> Iterator[int]:
+    return itertools.count()
 
 
 def _get_base_version(client: Client, stated_version: int | None, min_version: int) -> int:

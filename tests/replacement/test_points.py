@@ -1,0 +1,168 @@
+"""A rollback gives what a read at its point returned, or refuses, or reports an inexact copy."""
+
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from fedkin import Client, ConflictError, ExpiredError, ModelReplacedError
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.replacement.fleet import Fleet, list_contents, list_input_ids
+from tests.replacement.test_repetition import restore_backup
+from tests.transfer.commands import run_command
+
+SKEWED_NODE_SCRIPT = """
+import pathlib, sys, time
+path, get_time = pathlib.Path(sys.argv.pop(1)), time.time
+time.time = lambda: get_time() + float(path.read_text() or 0)
+from fedkin.cli import main
+main()
+"""
+
+
+def create_skewed_cluster(skew_path, **options):
+    """The node's wall clock is ahead by the seconds in the file `skew_path`."""
+    skew_path.write_text("0")
+    return LocalCluster(1, node_command=[sys.executable, "-c", SKEWED_NODE_SCRIPT, str(skew_path)], **options)
+
+
+def get_separated_time():
+    time.sleep(0.01)
+    time_s = time.time()
+    time.sleep(0.01)
+    return time_s
+
+
+@pytest.mark.parametrize("skews_s", [(0, -300, -300, -300, 0), (-300, -300, -300), (0, 300, 0)])
+def test_time_is_refused_where_the_clocks_disagree(skews_s, tmp_path):
+    with create_skewed_cluster(skew_path := tmp_path / "skew") as cluster:
+        fleet = Fleet(cluster, "chain", 2)
+        round_id, expected, time_s = fleet.run_rounds(2), list(fleet.models), get_separated_time()
+        for skew_s in skews_s:
+            skew_path.write_text(str(skew_s))
+            fleet.run_rounds(2, is_corrupt=True)
+        skew_path.write_text("0")
+        with pytest.raises(ConflictError, match="clocks differed"):
+            fleet.roll_back(to=time_s)
+        fleet.roll_back(to_round=round_id)
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+@pytest.mark.parametrize("has_later_upload", [False, True])
+def test_upload_from_before_the_point_stays_without_a_model(cluster, name, has_later_upload):
+    fleet = Fleet(cluster, name, 2)
+    fleet.run_rounds(1)
+    for _ in range(2):
+        receipt = fleet.clients[0].upload(parameters := fleet.train(fleet.models[0]))
+    fleet.run_rounds(2, is_corrupt=True, indexes=[0, 1] if has_later_upload else [1])
+    assert cluster.admin.plan_rollback(name, to_round=receipt.round_id).inexact_ids == ["store-0"]
+    fleet.roll_back(to_round=receipt.round_id)
+    model = fleet.read_models()[0]
+    assert [entry.sequence for entry in model.lineage] == [receipt.sequence]
+    assert np.array_equal(model.parameters["w"], parameters["w"])
+    assert not cluster.admin.plan_rollback(name, to_round=receipt.round_id).client_count
+
+
+def test_round_among_forgotten_rollbacks_is_refused(cluster, name):
+    fleet = Fleet(cluster, name, 1)
+    round_ids = [fleet.run_rounds(1) for _ in range(3)]
+    fleet.roll_back(to_round=round_ids[2])
+    round_id = cluster.admin.get_phase(name).round_id
+    for index in range(17):
+        fleet.roll_back(to_round=round_ids[index % 2])
+    with pytest.raises(ExpiredError, match="nothing was changed"):
+        fleet.roll_back(to_round=round_id)
+
+
+def test_rebuilt_model_counts_toward_its_own_round(cluster, name):
+    fleet = Fleet(cluster, name, 3)
+    round_id = fleet.run_rounds(3)
+    assert "store-0" in list_input_ids(fleet.models[2])
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    fleet.roll_back(to_round=round_id)
+    replacement = fleet.clients[2].get_model().replacement
+    assert (replacement.source_version, replacement.is_exact) == (fleet.models[2].version, False)
+
+
+def test_initial_version_of_a_suspension_does_not_count_as_expired(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    restore_backup(cluster, name, tmp_path / "backup")
+    round_id, expected = cluster.admin.get_phase(name).round_id, fleet.read_models()
+    for _ in range(2):
+        fleet.run_rounds(2)
+        assert not fleet.roll_back(to_round=round_id).inexact_count
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def test_another_clients_unblended_tensors_are_never_served(cluster, name):
+    def create_tensors(value):
+        return {"w": np.full(32, 1 + value / 1000, np.float32), "ids": np.full(3, value, np.int64)}
+
+    cluster.create_federation(name, create_tensors(0), weighting_rule="fedamp")
+    cluster.create_client(name, "third").sync(create_tensors(1))
+    assert list_input_ids(cluster.create_client(name, "source").sync(create_tensors(2))) == {
+        "source",
+        "third",
+    }
+    (credentials,) = cluster.admin.enroll_clients(name, ["new"], like="source")
+    cluster.admin.erase_client(name, "source", confirm="source")
+    with Client(credentials, cluster.directory / name) as client:
+        assert not client.get_model().parameters["ids"].any()
+
+
+def test_first_model_has_no_discarded_upload(cluster, name):
+    fleet = Fleet(cluster, name, 3)
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(1)
+    assert "store-0" in list_input_ids(fleet.models[2])
+    fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+    cluster.admin.enroll_clients(name, ["new"], like="store-2")
+    assert list_input_ids(cluster.admin.get_lineage(name, "new", 1)) == {"store-1", "store-2"}
+
+
+def test_source_with_the_initial_parameters_is_refused_before_the_enrollment(cluster, name):
+    Fleet(cluster, name, 1).roll_back(to_round=0)
+    with pytest.raises(ConflictError, match="no model yet"):
+        cluster.admin.enroll_clients(name, ["new"], like="store-0")
+    assert not cluster.admin.find_client(name, "new")
+
+
+def test_copied_models_release_their_old_inputs_at_the_storage_limit(cluster, name):
+    fleet = Fleet(cluster, name, 3, upload_retention_s=1)
+    fleet.run_rounds(2)
+    cluster.admin.enroll_clients(name, ["new"], like="store-2")
+    fleet.run_rounds(1)
+    cluster.admin.update_settings(name, {"max_storage_bytes": 1})
+
+    def list_sequences():
+        version = cluster.admin.get_client_status(name, "new").version
+        return [entry.sequence for entry in cluster.admin.get_lineage(name, "new", version).lineage]
+
+    wait_until(lambda: list_sequences() == [2, 3, 3], "the latest uploads replace the old ones", 80)
+
+
+def test_not_modified_counts_as_a_read_and_a_repeated_upload_as_invalid(cluster, name):
+    cluster.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(cluster, name, "store")
+    client.send("PUT", "/uploads/1?return=model", create_body(1, size=4))
+    cluster.admin.rollback_federation(name, confirm=name, to_round=0)
+    client.send("PUT", "/uploads/2", create_body(2, size=4)).assert_error(409, "model_replaced")
+    client.send("PUT", "/uploads/2", create_body(2, size=4)).assert_error(400, "invalid_upload")
+    etag = client.send("GET", "/models/2").headers["etag"]
+    assert client.send("GET", "/model", headers={"If-None-Match": etag}).status == 304
+    assert client.send("PUT", "/uploads/3", create_body(3, size=4)).status == 200
+
+
+async def test_floor_from_a_status_is_no_base_version_after_an_upgrade(cluster, name):
+    fleet = Fleet(cluster, name, 1)
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    # As a release up to 0.4.0 leaves it after a refusal.
+    await fleet.clients[0].directory.update(version=3, version_digest=None, base_version=None)
+    with pytest.raises(ModelReplacedError):
+        cluster.create_client(name, "store-0").sync(fleet.train(fleet.models[0]))
