@@ -75,7 +75,7 @@ def rollback_federation(
     if status.inexact_count:
         click.echo(
             f"{status.inexact_count:,} models lack inputs that are expired, erased, revoked, "
-            "unreadable or in another partition"
+            "unreadable or in another partition, or are an upload that had no model yet"
         )
 
 
@@ -86,6 +86,7 @@ def _print_plan(plan: RollbackPlan) -> None:
     if plan.inexact_ids:
         click.echo(
             f"Inputs are erased, revoked or in another partition for {describe_client_ids(plan.inexact_ids)}"
+            ", or the last upload had no model yet"
         )
     if plan.expired_ids:
         click.echo(

@@ -44,7 +44,7 @@ class RollbackPlan(Struct, frozen=True):
     unchanged_count: int
     """The clients whose current version is already a rollback to that point."""
     inexact_ids: list[str]
-    """The clients whose model lacks an input that is now erased, revoked or in another partition."""
+    """The clients whose model lacks an erased, revoked or repartitioned input, or was not built yet."""
     expired_ids: list[str]
     """The clients whose model has an expired input or lineage."""
 
