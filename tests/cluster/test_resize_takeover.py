@@ -16,11 +16,11 @@ from tests.server.test_resize import hold_step
 class Takeover:
     """A cluster of three nodes, in which a new machine replaces node 0, in `step` until `hold` is closed."""
 
-    def __init__(self, resources, directory, step="converting"):
+    def __init__(self, resources, directory, step="converting", node_command=LAUNCHER):
         port = reserve_first_port(resources, 4)
-        self.resources, self.directory = resources, directory
+        self.resources, self.directory, self.node_command = resources, directory, node_command
         self.addresses = [f"127.0.0.1:{port + 4 * index}" for index in (1, 2, 3)]
-        self.cluster = LocalCluster(3, directory=directory, first_port=port, node_command=LAUNCHER)
+        self.cluster = LocalCluster(3, directory=directory, first_port=port, node_command=node_command)
         self.fleet = Fleet(resources.enter_context(self.cluster))
         self.fleet.sync_all()
         self.hold = resources.enter_context(contextlib.ExitStack())
@@ -35,7 +35,9 @@ class Takeover:
         run_command("resize", "--directory", self.directory, *self.addresses, "--no-wait")
 
     def start_replacement(self, generation):
-        return start_node(self.resources, self.directory / f"replacement-0-{generation}/node.toml", LAUNCHER)
+        return start_node(
+            self.resources, self.directory / f"replacement-0-{generation}/node.toml", self.node_command
+        )
 
     def wait_until_finished(self):
         wait_until(lambda: not self.cluster.admin.get_resize_status().step, "the resize ends", TIMEOUT_S)

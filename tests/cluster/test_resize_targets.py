@@ -1,6 +1,8 @@
 """The sequence of resizes that leads to the requested addresses."""
 
+import itertools
 import random
+from collections import Counter
 
 import pytest
 
@@ -39,6 +41,7 @@ def list_resizes(current, requested, down_addresses=()):
         assert len(set(addresses)) == len(addresses)
         results.append(current := members)
         assert len(results) <= len(requested) + 1
+        down_addresses = set(down_addresses) & set(map(get_http_address, current))
 
 
 @pytest.mark.parametrize(
@@ -69,8 +72,102 @@ def test_any_request_is_reached(seed):
     current = generator.sample(pool, generator.randrange(1, 20, 2))
     requested = generator.sample(pool, generator.randrange(3, 20, 2))
     down_addresses = list(map(get_http_address, generator.sample(current, len(current) // 2)))
-    final = (list_resizes(current, requested, down_addresses) or [current])[-1]
+    try:
+        results = list_resizes(current, requested, down_addresses)
+    except ConfigurationError as error:
+        assert "since these are down" in str(error)
+        results = list_resizes(current, requested)
+    final = (results or [current])[-1]
     assert sorted(map(get_http_address, final)) == sorted(map(get_http_address, requested))
+
+
+def list_layouts(node_count):
+    """Return the valid zones of that many nodes, up to a renaming. Of seven nodes, every eighth."""
+    layouts = [
+        each
+        for each in itertools.product("xyz", repeat=node_count)
+        if max(Counter(each).values()) <= node_count // 2 and list(dict.fromkeys(each)) == ["x", "y", "z"]
+    ]
+    return [(None,) * node_count, *layouts[:: 1 + len(layouts) // 25]]
+
+
+def list_requests(layout, requested_count):
+    """Yield each choice of kept machines, with each valid multiset of zones for the new ones."""
+    names = "xyz" if layout[0] else [None]
+    for kept_count in range(min(len(layout), requested_count) + 1):
+        for nodes in itertools.combinations(range(len(layout)), kept_count):
+            for new_zones in itertools.combinations_with_replacement(names, requested_count - kept_count):
+                zones = [*(layout[node] for node in nodes), *new_zones]
+                if not layout[0] or max(Counter(zones).values()) <= requested_count // 2:
+                    hosts = [*(f"old{node}" for node in nodes), *map("new{}".format, range(len(new_zones)))]
+                    yield [create_member(host, 7400, zone) for host, zone in zip(hosts, zones, strict=True)]
+
+
+@pytest.mark.parametrize("requested_count", [3, 5, 7])
+@pytest.mark.parametrize("node_count", [3, 5, 7])
+def test_every_step_has_valid_real_zones_and_a_running_quorum(node_count, requested_count):
+    """All layouts, requests and dead minorities. Of more than 3,000 cases with zones, a seeded sample."""
+    cases = {False: [], True: []}
+    down_sets = [
+        each
+        for size in range(node_count // 2 + 1)
+        for each in itertools.combinations(range(node_count), size)
+    ]
+    for layout in list_layouts(node_count):
+        current = [create_member(f"old{node}", 7400, zone) for node, zone in enumerate(layout)]
+        requests = list_requests(layout, requested_count)
+        cases[bool(layout[0])] += itertools.product([current], requests, down_sets)
+    samples = [random.Random(0).sample(each, min(len(each), 3000)) for each in cases.values()]
+    counts = Counter(check_resizes(*case) for case in itertools.chain(*samples))
+    assert counts[True] > counts[False] / 4
+
+
+def check_resizes(current, requested, down_nodes):
+    """Return whether the request is accepted."""
+    real_zones = {each.host: each.zone for each in (*current, *requested)}
+    down_hosts, hosts = {current[node].host for node in down_nodes}, {each.host for each in requested}
+    try:
+        plan_members(current, requested, 1, down_nodes)
+    except ConfigurationError:
+        # Only a shrink, or a request with dead machines, may lack a safe sequence.
+        assert len(requested) < len(current) or down_hosts & hosts
+        assert down_hosts or current[0].zone
+        return False
+    for members in list_resizes(current, requested, [f"{host}:7400" for host in down_hosts]):
+        assert [each.zone for each in members] == [real_zones[each.host] for each in members]
+        down_hosts &= {each.host for each in members}
+        assert len(down_hosts) <= len(members) // 2
+        current = members
+    assert {each.host for each in current} == hosts
+    return True
+
+
+@pytest.mark.parametrize(
+    ("current", "requested", "down", "expected"),
+    [
+        ("a@x b@y c@z", "a d@z e@y", "", ["a e c", "a e d"]),
+        ("a b c", "a@x d@y e@z", "", ["a d c", "a d e"]),
+        ("a@x b@x c@y d@y e@z", "a c f@z", "", ["a f c d e", "a f c"]),
+        ("a b c d e", "c f g", "a b", ["f g c d e", "f g c"]),
+        ("a b c d e", "c d f", "a b", ["f b c d e", "f b c", "f d c"]),
+    ],
+)
+def test_machines_are_replaced_before_a_shrink_and_within_their_zones(current, requested, down, expected):
+    down_addresses = [f"{host}:7400" for host in down.split()]
+    results = list_resizes(create_members(current), create_members(requested), down_addresses)
+    assert [" ".join(each.host for each in members) for members in results] == expected
+
+
+@pytest.mark.parametrize(
+    ("current", "requested", "down_nodes", "message"),
+    [
+        ("a b c d e", "c d e", [0, 1], "these are down: a:7400 b:7400"),
+        ("a@x b@x c@y d@y e@z", "a c e", [], "zone 'x' has 2 of 3"),
+    ],
+)
+def test_request_without_a_safe_sequence_is_refused(current, requested, down_nodes, message):
+    with pytest.raises(ConfigurationError, match=message):
+        plan_members(create_members(current), create_members(requested), 1, down_nodes)
 
 
 def test_etcd_ports_alternate_and_zones_are_kept_unless_given():

@@ -45,3 +45,15 @@ async def test_history_gap_is_closed_later_if_the_disk_is_full(tmp_path):
     with pytest.raises(asyncio.CancelledError):
         await exchange.run()
     assert replica.close_history_gap.await_count == 2
+
+
+@pytest.mark.parametrize("error", [OSError("no space"), PeerError("a damaged piece")])
+async def test_failed_export_leaves_no_file(tmp_path, error):
+    def write_file(path):
+        path.write_bytes(b"rows of a client")
+        raise error
+
+    with pytest.raises(type(error)):
+        await SnapshotExchange(Mock(), Mock(), tmp_path / "snapshots").create_export(1, write_file)
+    await asyncio.get_running_loop().shutdown_default_executor()
+    assert not list((tmp_path / "snapshots").iterdir())

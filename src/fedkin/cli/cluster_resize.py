@@ -85,7 +85,7 @@ def _begin_resize(admin: AdminClient, files: ClusterDirectory, requested: list[M
         new_members = [
             each for each in status.target_members if each.first_generation == status.last_generation
         ]
-        if len(status.target_members) != len(requested) or not addresses >= set(
+        if len(status.target_members) not in (len(requested), len(status.members)) or not addresses >= set(
             map(get_http_address, new_members)
         ):
             raise click.ClickException(
@@ -132,7 +132,14 @@ def _follow_resize(admin: AdminClient, status: ResizeStatus) -> ResizeStatus:
 
 
 def _update_files(files: ClusterDirectory, status: ResizeStatus) -> None:
-    if status.generation > load_config(files.get_config_path(0)).generation:
+    """Generations repeat after a restore from copies. Addresses may differ, by a pending `cluster move`."""
+    config = load_config(files.get_config_path(0))
+    stored, current = (
+        (each.generation, [member.first_generation for member in each.members]) for each in (config, status)
+    )
+    if stored != current:
+        if config.generation >= status.generation:
+            click.echo(f"The files in {files.path} described a resize that a restore has undone.", err=True)
         files.write_members(status)
 
 

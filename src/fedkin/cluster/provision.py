@@ -180,7 +180,8 @@ class ClusterDirectory:
             is_replacement = index < len(status.members) and status.step != "sealed"
             path = self._get_replacement_path(index, member)
             path = paths[index] = path if is_replacement or path.exists() else self.get_config_path(index)
-            if not (path.exists() and read_config_file(path).member == member):
+            stored = read_config_file(path) if path.exists() else None
+            if not stored or (stored.generation, stored.members) != (generation, status.target_members):
                 self._write_new_node(self._create_config(index, status.target_members, generation), path)
         return paths
 
@@ -193,7 +194,10 @@ class ClusterDirectory:
                 path.exists()
                 and (config := read_config_file(path)).member.first_generation == member.first_generation
             ):
+                has_other_host = config.member.host != member.host
                 config = _convert_config(msgspec.to_builtins(replace(config, **changes)))
+                if has_other_host:
+                    self._write_node_certificate(config, path)
             else:
                 config = self._create_config(index, status.members, status.generation)
                 # A replacement that runs on this machine keeps its data where it was started.

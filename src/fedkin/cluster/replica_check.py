@@ -44,11 +44,12 @@ class DigestReply(msgspec.Struct, frozen=True):
 
 
 def classify_digest(
-    digest: bytes, peer_digests: Sequence[bytes], node_count: int
+    digest: bytes, peer_digests: Sequence[bytes], node_count: int, node_index: int = 0
 ) -> Literal["confirmed", "diverged", "disputed", "unknown"]:
     """`confirmed`: a quorum has `digest`. `diverged`: a quorum has another. `disputed`: a peer does."""
     minority = get_fault_tolerance(node_count)
-    if peer_digests.count(digest) >= minority:
+    # A node that a resize adds to a single node is no quorum itself.
+    if peer_digests.count(digest) >= max(minority, node_index >= node_count):
         return "confirmed"
     if any(peer_digests.count(other) > minority for other in peer_digests):
         return "diverged"
@@ -89,9 +90,8 @@ class ReplicaCheck:
         while True:
             position, digest = self._replica.state.cluster.position, self._replica.state.cluster.digest
             is_sufficient = self._is_digest_sufficient()
-            verdict = classify_digest(
-                digest, await self._collect_digests(position, digest), self._peers.node_count
-            )
+            peer_digests = await self._collect_digests(position, digest)
+            verdict = classify_digest(digest, peer_digests, self._peers.node_count, self._peers.node_index)
             if verdict == "confirmed":
                 ledger.is_disputed = False
                 ledger.is_state_confirmed |= is_sufficient
@@ -148,7 +148,7 @@ class ReplicaCheck:
                 with suppress(PeerError):
                     digest = await call
                     digests += [] if digest is None else [digest]
-                if classify_digest(own_digest, digests, peers.node_count) == "confirmed":
+                if classify_digest(own_digest, digests, peers.node_count, peers.node_index) == "confirmed":
                     break
         return digests
 

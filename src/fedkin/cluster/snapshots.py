@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import shutil
 import sqlite3
+import threading
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -149,13 +150,26 @@ class SnapshotExchange:
         await self._run_on_disk(lambda: self._directory.mkdir(exist_ok=True))
         if previous_path:
             await self._run_on_disk(lambda: previous_path.unlink(missing_ok=True))
+        is_abandoned = threading.Event()
+
+        def write_export() -> None:
+            try:
+                write_file(path)
+            finally:
+                if is_abandoned.is_set():  # The caller's deletion may have preceded the file.
+                    path.unlink(missing_ok=True)
+
         try:
-            await self._run_on_disk(lambda: write_file(path))
-        except sqlite3.Error as error:
-            await _delete_file(path)
-            raise PeerError(f"cannot export a snapshot: {error}") from error
-        size_bytes = (await asyncio.to_thread(path.stat)).st_size
-        info = SnapshotInfo(path.name, size_bytes, await asyncio.to_thread(_hash_file, path))
+            await self._run_on_disk(write_export)
+            size_bytes = (await asyncio.to_thread(path.stat)).st_size
+            info = SnapshotInfo(path.name, size_bytes, await asyncio.to_thread(_hash_file, path))
+        except BaseException as error:
+            # A partial export may have erased rows, and the purge waits for it. The disk may hang.
+            is_abandoned.set()
+            asyncio.get_running_loop().run_in_executor(None, _delete_if_possible, path)
+            if isinstance(error, sqlite3.Error):
+                raise PeerError(f"cannot export a snapshot: {error}") from error
+            raise
         self._schedule_deletion(node_index, path)
         return info
 
@@ -192,6 +206,11 @@ class SnapshotExchange:
 
 async def _delete_file(path: Path) -> None:
     await asyncio.to_thread(path.unlink, missing_ok=True)
+
+
+def _delete_if_possible(path: Path) -> None:
+    with suppress(OSError):  # The next start deletes the directory.
+        path.unlink()
 
 
 def _write_to_disk(directory: Path) -> None:

@@ -70,6 +70,7 @@ from fedkin.server.operations.usage import UsageReport
 from fedkin.server.replacement.driver import run_rollbacks
 from fedkin.server.replacement.first_models import FirstModels
 from fedkin.server.resize.driver import ResizeDriver
+from fedkin.server.resize.generation_check import GenerationCheck
 from fedkin.server.resize.service import get_resize_status
 from fedkin.server.stand_ins.stand_ins import StandIns
 from fedkin.server.state.context import NodeContext
@@ -154,6 +155,7 @@ class Node:
         self.archive = ArchiveService(context, self._replica_check)
         self.usage = UsageReport(context, self.storage)
         self._resize = ResizeDriver(context, self.logs, self.conversion, self._catch_up)
+        self._generation_check = GenerationCheck(context)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
         self.expiry_times = read_expiry_times(config)
@@ -194,6 +196,7 @@ class Node:
                 tasks.create_task(self._publish_status())
                 tasks.create_task(monitor_disk_space(context))
                 await context.peers.start()
+                tasks.create_task(self._generation_check.run())
                 tasks.create_task(self.logs.run())
                 await self.logs.wait_until_joined()
                 context.ledger = Ledger(
@@ -209,10 +212,14 @@ class Node:
                 tasks.create_task(self._replica_check.run(context.ledger))
                 await self._replica_check.wait_until_confirmed()
                 tasks.create_task(self._history_exchange.run())  # A new log opens only after that copy.
+                await self._generation_check.wait_until_verified()
+                tasks.create_task(self._generation_check.verify_repeatedly())
                 if membership := self.logs.membership:
                     await confirm_disk(context, membership)
                 tasks.create_task(self._resize.run())
-                if self.logs.is_acting:  # Otherwise it is a replacement, which copies the fragments first.
+                if is_standby := not self.logs.is_acting:  # It copies the fragments before it registers.
+                    self._start_disk_maintenance(tasks)
+                else:
                     await self._register_disk()
                 tasks.create_task(self._catch_up.run())
                 await self._register_disk()
@@ -227,12 +234,8 @@ class Node:
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self.storage, self.models.rebuild_model))
                 tasks.create_task(run_rollbacks(context, self.coordinator, self.reader))
-                tasks.create_task(
-                    collect_fragments(context, self._purge, lambda: self._old_segments.is_present)
-                )
-                tasks.create_task(scrub_repeatedly(context.fragments, self.config))
-                tasks.create_task(scrub_history(context.replica, self.config.scrub_bytes_per_s))
-                tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
+                if not is_standby:
+                    self._start_disk_maintenance(tasks)
                 tasks.create_task(self._old_segments.remove_when_unused(context.peers))
                 tasks.create_task(self.coordinator.run())
                 tasks.create_task(self.stand_ins.run())
@@ -320,6 +323,13 @@ class Node:
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
         return await verify_uploads(self.context, self.reader, after_upload_id, limit, shard)
 
+    def _start_disk_maintenance(self, tasks: asyncio.TaskGroup) -> None:
+        context = self.context
+        tasks.create_task(collect_fragments(context, self._purge, lambda: self._old_segments.is_present))
+        tasks.create_task(scrub_repeatedly(context.fragments, self.config))
+        tasks.create_task(scrub_history(context.replica, self.config.scrub_bytes_per_s))
+        tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
+
     async def _register_disk(self) -> None:
         """Apply the whole log and register this node's disk. Only then may the node answer."""
         context, node_index = self.context, self.config.node_index
@@ -328,7 +338,7 @@ class Node:
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with suppress(UnavailableError, OutcomeUnknownError):
                 await context.ledger.wait_until_current()
-                await self._resize.verify_generation()
+                await self._generation_check.verify_generation()
                 if not self.logs.is_acting:
                     continue
                 registered, incarnation = (
@@ -454,6 +464,8 @@ class Node:
                 release=report.release,
                 max_level=report.max_level,
             )
+        # The other machine of a replaced node has the erased data too.
+        machines = [status, self.context.peers.get_inactive_statuses().get(node_index, status)]
         return NodeStatus(
             node_index,
             endpoint,
@@ -464,7 +476,9 @@ class Node:
             status.cache_bytes,
             status.lost_upload_count,
             node_index in self._slow_nodes,
-            self._purge.classify_progress(status.purged_count, status.has_purge_failed),
+            self._purge.classify_progress(
+                min(each.purged_count for each in machines), any(each.has_purge_failed for each in machines)
+            ),
             zone,
             report.release,
             report.max_level,

@@ -17,6 +17,7 @@ import uvloop
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.derived_certificates import add_derived_certificates
+from fedkin.cluster.membership.disk_identity import verify_disk_identity
 from fedkin.cluster.membership.log_directories import apply_saved_members, erase_data_directory
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.migrations.cluster.upgrade_check import wait_for_upgraded_peers
@@ -44,9 +45,10 @@ def run_node(config: NodeConfig) -> None:
     _raise_open_file_limit()
     if not IS_CACHE_WRITABLE:
         _logger.warning("kernel_cache_unwritable", hint="set NUMBA_CACHE_DIR, or every start compiles")
-    atexit.register(_create_empty_wal_files, config.data_path)
     with closing(log_writer), prefault_heap():
         try:
+            verify_disk_identity(config)
+            atexit.register(_create_empty_wal_files, config.data_path)
             sync_data_directory(config.data_path)
             uvloop.run(_serve_node(add_derived_certificates(apply_saved_members(config))))
         except Exception as error:

@@ -6,7 +6,7 @@ import os
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 import structlog
@@ -26,6 +26,7 @@ DiskVersion = tuple[int, int]
 rises at every start and every second. A disk whose version is below what a peer saw was rolled back."""
 
 Phase = Literal["bootstrap", "member", "replace"]
+ValueT = TypeVar("ValueT")
 
 _logger = structlog.get_logger()
 
@@ -196,11 +197,21 @@ def _create_empty_state(config: NodeConfig) -> MembershipState:
     )
 
 
+def encode_checked_json(value: object) -> bytes:
+    body = msgspec.json.encode(value)
+    return b"%08x %s" % (zlib.crc32(body), body)
+
+
+def read_checked_json(path: Path, value_type: type[ValueT]) -> ValueT | None:
+    """Return None if the file differs from its checksum. Raises `OSError` and `msgspec.DecodeError`."""
+    checksum, _, body = path.read_bytes().partition(b" ")
+    return msgspec.json.decode(body, type=value_type) if checksum == b"%08x" % zlib.crc32(body) else None
+
+
 def _encode_state(state: MembershipState) -> bytes:
-    body = msgspec.json.encode(
+    return encode_checked_json(
         msgspec.structs.replace(state, format_version=3, protocol_version=PROTOCOL_VERSION)
     )
-    return b"%08x %s" % (zlib.crc32(body), body)
 
 
 def _write_state(path: Path, content: bytes) -> None:
@@ -211,9 +222,8 @@ def _write_state(path: Path, content: bytes) -> None:
 def _read_state(config: NodeConfig) -> MembershipState | None:
     path = _get_state_path(config)
     try:
-        checksum, _, body = path.read_bytes().partition(b" ")
-        if checksum == b"%08x" % zlib.crc32(body):
-            return msgspec.json.decode(body, type=MembershipState)
+        if state := read_checked_json(path, MembershipState):
+            return state
         _logger.error("membership_state_corrupt", path=str(path))
     except FileNotFoundError:
         pass

@@ -17,6 +17,7 @@ from fedkin.cluster.generations import (
     list_linked_members,
     list_logged_configurations,
 )
+from fedkin.cluster.membership.disk_identity import save_disk_identity
 from fedkin.cluster.membership.log_client import connect_to_log
 from fedkin.cluster.membership.log_directories import remove_unused_logs, save_members, verify_founder
 from fedkin.cluster.membership.membership import Membership
@@ -34,7 +35,6 @@ from fedkin.ledger.replica import Replica
 from fedkin.ledger.rules.resize import is_acting
 from fedkin.ledger.state import ClusterState
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.messages import MAX_NODE_COUNT
 
 _MAX_SEAL_DELAY_S = 1.0
 """A node that applies no entry for this long, while a peer is in a later generation, takes a snapshot."""
@@ -120,18 +120,21 @@ class LogChain:
         return self.membership.get_timeline_id() if self.membership else None
 
     async def wait_until_unneeded(self) -> None:
-        """Return once this node is removed, and the remaining ones need neither its log nor its data."""
+        """Return once this node is removed, and another confirms that its log and data are not needed."""
         is_postponed = False
         while True:
             cluster = self._cluster
-            if self.is_removed:
-                oldest_generation = max(status.oldest_generation for status in self.list_peer_statuses())
-                if oldest_generation >= cluster.configuration.generation:
-                    if not self._may_have_last_copies():
-                        return
-                    if not is_postponed:
-                        is_postponed = True
-                        _logger.info("erasure_postponed", until="a quorum of other nodes has all uploads")
+            if self.is_removed and any(
+                index != self._config.node_index
+                and status.last_generation >= cluster.last_generation
+                and status.oldest_generation >= cluster.configuration.generation
+                for index, status in self._peers.get_statuses().items()
+            ):
+                if not self._may_have_last_copies():
+                    return
+                if not is_postponed:
+                    is_postponed = True
+                    _logger.info("erasure_postponed", until="a quorum of other nodes has all uploads")
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def update_peers(self) -> None:
@@ -143,9 +146,6 @@ class LogChain:
             self._linked_step = step
             self._peers.set_members(list_linked_members(self._config, cluster), cluster.node_count)
             self._peers.set_inactive_members(*get_inactive_members(self._config, cluster))
-
-    def list_peer_statuses(self) -> list[PeerStatus]:
-        return list(filter(None, map(self._peers.get_status, range(MAX_NODE_COUNT))))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -266,7 +266,7 @@ class LogChain:
 
     def _is_behind(self) -> bool:
         """Whether a peer's checkpoint has a configuration that this node lacks."""
-        statuses = self.list_peer_statuses()
+        statuses = self._peers.get_statuses().values()
         if not self.has_configuration:
             has_peer = any(status.last_generation >= self._config.generation for status in statuses)
             return has_peer or self._config.node_count == 1  # The attempt reports the missing ledger.
@@ -313,6 +313,9 @@ class LogChain:
                     task.cancel()
                     await asyncio.wait([task])
                 self.target_error = ""
+            if self.has_configuration:
+                with suppress(OSError):  # The logs and the saved members identify the disk too.
+                    await asyncio.to_thread(save_disk_identity, self._config)
             if configuration.generation and is_member_of(self._config, configuration):
                 await asyncio.to_thread(save_members, self._config, configuration)
             await asyncio.to_thread(remove_unused_logs, self._config, status.last_generation, used)
@@ -353,9 +356,21 @@ class LogChain:
             self.memberships[generation] = await asyncio.to_thread(Membership, config, self._peers)
         membership, self.target_error = self.memberships[generation], ""
         resources.push_async_callback(membership.close)
-        self._logs[generation] = await membership.join()
+        is_log_unused = membership.was_copied and await self._confirm_pending_target(configuration)
+        self._logs[generation] = await membership.join(is_log_unused=is_log_unused)
         resources.callback(self._logs.pop, generation)
         await membership.run()
+
+    async def _confirm_pending_target(self, configuration: Configuration) -> bool:
+        """Return whether the current log shows that `configuration` is a target that is not sealed yet."""
+        while self._is_pending_target(configuration):
+            with suppress(LogUnavailableError):
+                position = await self.get_committed_position(_RESTART_DELAY_S)
+                while self._cluster.position < position and self._is_pending_target(configuration):
+                    await asyncio.sleep(RETRY_DELAY_S)
+                return self._is_pending_target(configuration)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        return False
 
 
 async def _wait_until(condition: Callable[[], bool]) -> None:

@@ -1,5 +1,6 @@
 """A node's files of each generation: its logs, its members, and the marker of a removed node."""
 
+import re
 import secrets
 import shutil
 from collections.abc import Collection
@@ -9,43 +10,39 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from fedkin.cluster.config import Member, NodeConfig
+from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.member_state import get_etcd_directory, lock_data_directory, write_bootstrap_state
 from fedkin.cluster.etcd.version import find_etcd
+from fedkin.cluster.membership.disk_identity import (
+    IDENTITY_FILE_NAME,
+    MEMBERS_FILE_NAME,
+    read_first_generation,
+    read_saved_members,
+)
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import create_directory, sync_directory, write_atomically
+from fedkin.protocol.files import create_directory, list_paths, sync_directory, write_atomically
 
 _FOUNDER_FILE_NAME = "founder-id.1"
-_MEMBERS_FILE_NAME = "members.1"
-"""Holds the generation and the members of the checkpoint, which replace those of an older node.toml."""
+_ERASURE_FILE_NAME = "erasing.1"
+"""Exists during an erasure. It is empty, so it needs no space."""
 _REMOVAL_FILE_NAME = "removed.1"
 """Holds the `Member.first_generation` of the removed machine. Each 1 is a format version."""
-_ERASED_PREFIXES = (
-    "etcd",
-    "ledger",
-    "segments",
-    "fragments",
-    "snapshots",
-    "damaged",
-    "members.",
-    "trim-bound.",
-    "scrub-position.",
-    "purged-count.",
-    "upload-quota.",
+_ERASED_NAME = re.compile(
+    r"etcd(-\d+)?|ledger(\.sqlite(-\w+)*|-history)|segments|fragments|snapshots|damaged"
+    r"|(trim-bound|scrub-position|purged-count)\.\d+|upload-quota\.json"
 )
 
 
 def apply_saved_members(config: NodeConfig) -> NodeConfig:
     """Return `config` with the members of the last resize that the data directory knows."""
+    generation, members = read_saved_members(config.data_path)
+    if generation <= config.generation:
+        return config
     try:
-        content = (config.data_path / _MEMBERS_FILE_NAME).read_bytes()
-        generation, members = msgspec.json.decode(content, type=tuple[int, list[Member]])
-        if generation <= config.generation:
-            return config
         saved = replace(config, generation=generation, members=members)
         saved.__post_init__()
-    except (OSError, ValueError, msgspec.DecodeError):  # The ledger has them too, and rewrites the file.
+    except ValueError:
         return config
     return saved if saved.member.first_generation == config.member.first_generation else config
 
@@ -54,7 +51,7 @@ def save_members(config: NodeConfig, configuration: Configuration) -> None:
     """Call it once the checkpoint has `configuration`."""
     with suppress(OSError):
         content = msgspec.json.encode((configuration.generation, configuration.members))
-        write_atomically(config.data_path / _MEMBERS_FILE_NAME, content)
+        write_atomically(config.data_path / MEMBERS_FILE_NAME, content)
 
 
 def prepare_data_directory(config: NodeConfig) -> None:
@@ -62,11 +59,18 @@ def prepare_data_directory(config: NodeConfig) -> None:
     if config.node_count > 1:
         find_etcd()  # Before any file is written, since bootstrap needs an empty data directory.
     lock_data_directory(config)
+    if (config.data_path / _ERASURE_FILE_NAME).exists():
+        _complete_erasure(config, read_first_generation(config))
     if (path := config.data_path / _REMOVAL_FILE_NAME).exists():
-        _erase_data(config)
+        if _list_erased_paths(config):
+            raise ConfigurationError(
+                f"data_directory {config.data_path} has both data and {path.name}, the marker of a removed "
+                "node. If the data is a restored copy, delete the marker. Otherwise empty the directory"
+            )
         if path.read_bytes() == b"%d" % config.member.first_generation:
             raise ConfigurationError(
-                f"a resize has removed node {config.node_index} and erased its data: disable its service"
+                f"a resize has removed node {config.node_index} and erased its data: disable its service. "
+                f"If this node.toml is that of a new resize or cluster, delete {path}"
             )
         path.unlink()
         sync_directory(config.data_path)
@@ -74,16 +78,36 @@ def prepare_data_directory(config: NodeConfig) -> None:
 
 def erase_data_directory(config: NodeConfig) -> None:
     """The next start completes an interrupted erasure."""
-    write_atomically(config.data_path / _REMOVAL_FILE_NAME, b"%d" % config.member.first_generation)
-    _erase_data(config)
-
-
-def _erase_data(config: NodeConfig) -> None:
-    """The directory may also hold the operator's files."""
-    for path in config.data_path.iterdir():
-        if path.name.startswith(_ERASED_PREFIXES) and path.suffix != ".toml":
-            _remove_directory(path) if path.is_dir() else path.unlink(missing_ok=True)
+    # On a full disk, even an empty file may not fit. A node without segments learns of its removal again.
+    if (segments_path := config.data_path / "segments").exists():
+        _remove_directory(segments_path)
+    (config.data_path / _ERASURE_FILE_NAME).touch()
     sync_directory(config.data_path)
+    _complete_erasure(config, config.member.first_generation)
+
+
+def _complete_erasure(config: NodeConfig, first_generation: int) -> None:
+    for path in _list_erased_paths(config):
+        _remove_directory(path) if path.is_dir() else path.unlink(missing_ok=True)
+    if not (path := config.data_path / _REMOVAL_FILE_NAME).exists():
+        write_atomically(path, b"%d" % first_generation)
+    for name in (MEMBERS_FILE_NAME, IDENTITY_FILE_NAME, _ERASURE_FILE_NAME):
+        (config.data_path / name).unlink(missing_ok=True)
+        sync_directory(config.data_path)
+
+
+def _list_erased_paths(config: NodeConfig) -> list[Path]:
+    """The directory may also hold the operator's files. An emptied link or mount point is not listed."""
+    return [
+        path
+        for path in config.data_path.iterdir()
+        if _ERASED_NAME.fullmatch(path.name) and not _is_emptied_volume(path)
+    ]
+
+
+def _is_emptied_volume(path: Path) -> bool:
+    is_volume = path.is_dir() and (path.is_symlink() or path.is_mount())
+    return is_volume and all(each.name == "lost+found" for each in path.iterdir())
 
 
 def _remove_directory(directory: Path) -> None:
@@ -119,7 +143,7 @@ def verify_founder(config: NodeConfig, founder_id: str) -> None:
 
 
 def remove_unused_logs(config: NodeConfig, last_generation: int, used_generations: Collection[int]) -> None:
-    for path in config.data_path.glob("etcd*"):
+    for path in list_paths(config.data_path, "etcd*"):
         number = "0" if path.name == "etcd" else path.name.removeprefix("etcd-")
         if number.isdecimal() and int(number) <= last_generation and int(number) not in used_generations:
             _remove_directory(path)

@@ -13,6 +13,7 @@ from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.membership.disk_marker import write_marker
 from fedkin.cluster.membership.remote_log import LogServer
 from fedkin.cluster.membership.supervisor import EtcdSupervisor
+from fedkin.cluster.membership.timeline import UNUSED_LOG_PREFIX
 from fedkin.cluster.membership.witness import DiskWitness
 from fedkin.cluster.network.peers import GenerationPeers, Peers
 from fedkin.ledger.etcd.log import EtcdLog
@@ -51,9 +52,11 @@ class Membership:
 
     @property
     def restored_timeline_id(self) -> str:
-        """After `join`, the id of the node's timeline if it began with copied disks, and otherwise empty."""
+        """After `join`, the id of the node's timeline if it began with copies of a used log, or empty."""
         timeline = self._state_file.state.timeline
-        return timeline.id if timeline and timeline.founders else ""
+        if timeline and timeline.founders and not timeline.id.startswith(UNUSED_LOG_PREFIX):
+            return timeline.id
+        return ""
 
     @property
     def has_member(self) -> bool:
@@ -79,8 +82,9 @@ class Membership:
         )
         return tuple(filter(self._peers.is_alive, sorted(indexes)))
 
-    async def join(self) -> Log:
-        """Return the log once the node may vote and answer."""
+    async def join(self, *, is_log_unused: bool = False) -> Log:
+        """Return the log once the node may vote and answer. See `UNUSED_LOG_PREFIX` for `is_log_unused`."""
+        self._witness.is_log_unused = is_log_unused
         log: Log
         if self._config.node_count == 1:
             log = self._embedded_log = await self._open_embedded_log()

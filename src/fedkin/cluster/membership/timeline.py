@@ -15,6 +15,10 @@ from fedkin.cluster.etcd.member_state import DiskVersion, Founder, Phase, Timeli
 from fedkin.cluster.etcd.version import EtcdVersion
 from fedkin.ledger.placement.durability import get_fault_tolerance, get_quorum_size
 
+UNUSED_LOG_PREFIX = "unused-"
+"""Begins the id of a timeline that copies found in a resize's target before the seal. That log has no entry
+that the copies could lack, so the timeline is no restore."""
+
 
 class DiskReport(msgspec.Struct, frozen=True):
     """What a node tells its peers about its disk."""
@@ -45,7 +49,9 @@ class Decision(NamedTuple):
     timeline: Timeline | None = None
 
 
-def choose_timeline(own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiting_over: bool) -> Decision:
+def choose_timeline(
+    own: DiskReport, peers: Mapping[int, DiskReport], *, is_waiting_over: bool, is_log_unused: bool = False
+) -> Decision:
     """Decide from the reports of the reachable `peers`. No timeline is founded before `is_waiting_over`."""
     node_count = len(own.disk_versions)
     if other := find_other_timeline(own, peers) or _find_missed_timeline(own, peers):
@@ -53,7 +59,7 @@ def choose_timeline(own: DiskReport, peers: Mapping[int, DiskReport], *, is_wait
             return Decision("keep", other)
         return Decision("replace" if _is_contained(own, other) else "refuse", other)
     if own.copy_id:
-        return _choose_for_copy(own, peers, is_waiting_over)
+        return _choose_for_copy(own, peers, is_waiting_over, UNUSED_LOG_PREFIX * is_log_unused)
     if own.timeline:
         timelines = [own.timeline, *_list_timelines(peers)]
         # Nodes that stall can propose at once. If all have chosen and no quorum has, they take the lowest id.
@@ -112,7 +118,9 @@ def _find_missed_timeline(own: DiskReport, peers: Mapping[int, DiskReport]) -> T
     return None
 
 
-def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waiting_over: bool) -> Decision:
+def _choose_for_copy(
+    own: DiskReport, peers: Mapping[int, DiskReport], is_waiting_over: bool, id_prefix: str
+) -> Decision:
     """A copy may lack the entries of its last second, so it votes only in a timeline that begins with it."""
     assert own.timeline
     if timeline := next((each for each in _list_timelines(peers) if is_founder(own, each)), None):
@@ -136,7 +144,8 @@ def _choose_for_copy(own: DiskReport, peers: Mapping[int, DiskReport], is_waitin
     last_raft_entry = entries[minority] if len(entries) > minority else None
     min_term = time.time_ns() // 10**6
     return Decision(
-        "keep", Timeline(secrets.token_hex(8), own.timeline.id, founders, min_term, last_raft_entry)
+        "keep",
+        Timeline(id_prefix + secrets.token_hex(8), own.timeline.id, founders, min_term, last_raft_entry),
     )
 
 

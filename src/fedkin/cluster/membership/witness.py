@@ -86,6 +86,7 @@ class DiskWitness:
         self._last_raft_entry = log_end.last_entry if log_end else None
         if not self._has_member() or is_founder(self._get_report(), self._state.timeline):
             self._copy_id = ""
+        self.is_log_unused = False
         self.witness_indexes: list[int] = []
         """The peers that took part in `verify_disk`."""
         self._peer_addresses: dict[int, Member] = {}
@@ -105,7 +106,9 @@ class DiskWitness:
             is_waiting_over = (
                 len(reports) == self._config.node_count - 1 or self._get_elapsed_s() >= WITNESS_TIMEOUT_S
             )
-            action, timeline = choose_timeline(self._get_report(), reports, is_waiting_over=is_waiting_over)
+            action, timeline = choose_timeline(
+                self._get_report(), reports, is_waiting_over=is_waiting_over, is_log_unused=self.is_log_unused
+            )
             if action == "refuse":
                 raise ConfigurationError(
                     f"data_directory {self._config.data_path} belongs to an earlier timeline: a majority of "

@@ -112,6 +112,8 @@ class Channel:
         connection.setblocking(True)
         self.closed = threading.Event()
         self.is_cross_zone = False
+        self.peer_index = -1
+        """Of the node that has opened an accepted channel, after its handshake."""
         self._socket = connection
         self._chain = BioChain(connection.fileno(), context, host)
         self._use_lock, self._close_lock = threading.Lock(), threading.Lock()

@@ -139,7 +139,7 @@ class Endpoint:
                 raise ProtocolError(rejection)
             if (generation := _FILE_SUMMARY.unpack_from(message)[0]) > self.newest_peer[0]:
                 self.newest_peer = generation, peer_index
-            channel.is_cross_zone = peer_index in self.cross_zone_nodes
+            channel.peer_index, channel.is_cross_zone = peer_index, peer_index in self.cross_zone_nodes
             self.servers[name](channel)
 
     def _close_unauthenticated(self, channel: Channel) -> None:

@@ -153,6 +153,7 @@ class Peers:
 
     def __init__(self, config: NodeConfig) -> None:
         self.node_index = config.node_index
+        self._first_generation = config.member.first_generation
         self.node_count = config.node_count
         """That of the current configuration."""
         self.linked_count = config.node_count
@@ -285,6 +286,24 @@ class Peers:
         link = self._links.get(node_index)
         return link.status if link and link.is_open else None
 
+    def get_statuses(self) -> dict[int, PeerStatus]:
+        """Return those of all reachable nodes, including this one and those that a resize adds or removes."""
+        return {index: status for index in range(MAX_NODE_COUNT) if (status := self.get_status(index))}
+
+    def get_inactive_statuses(self) -> dict[int, PeerStatus]:
+        """Return those of the reachable machines that stand by for their nodes, or have been superseded."""
+        statuses = {}
+        for index, member in self._inactive_members.items():
+            if self._is_local_machine(index, member):
+                statuses[index] = self.local_status
+            elif (link := self._inactive_links.get(index)) and link.is_open and link.status:
+                statuses[index] = link.status
+        return statuses
+
+    def list_subscribed_nodes(self) -> set[int]:
+        """Return the nodes that have connected to this machine and read its heartbeats."""
+        return {channel.peer_index for channel in list(self._subscribers)}
+
     def get_serving_nodes(self, node_count: int | None = None) -> dict[int, PeerStatus]:
         """Return those among the first `node_count` nodes, by default those of the current configuration."""
         statuses = ((index, self.get_status(index)) for index in range(node_count or self.node_count))
@@ -349,9 +368,12 @@ class Peers:
                 if node_index != self.node_index:
                     self._maintain_link(node_index)
             for node_index, member in self._inactive_members.items():
-                if node_index != self.node_index:
+                if not self._is_local_machine(node_index, member):
                     self._poll_link(self._inactive_links, node_index, member)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _is_local_machine(self, node_index: int, member: Member) -> bool:
+        return (node_index, member.first_generation) == (self.node_index, self._first_generation)
 
     async def _measure_round_trips(self, node_index: int) -> None:
         """The timeout bounds the samples, and so every timeout that derives from them."""

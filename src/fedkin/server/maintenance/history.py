@@ -1,6 +1,7 @@
 """Runs the history's maintenance and its scrub."""
 
 import asyncio
+import math
 import random
 import sqlite3
 import threading
@@ -72,30 +73,45 @@ async def scrub_history(replica: Replica, bytes_per_s: float) -> None:
         tasks.create_task(_scrub_pieces(replica.database.history.store, bytes_per_s))
 
 
+async def verify_history(replica: Replica) -> None:
+    """Read every file once, at full speed. A damaged one is repaired afterwards."""
+    await _verify_journal(replica)
+    await _verify_pieces(replica.database.history.store, math.inf)
+
+
 async def _scrub_journal(replica: Replica, bytes_per_s: float) -> None:
     """Its damage costs a start the whole ledger, so it does not wait for a pass over the pieces."""
     store = replica.database.history.store
     while True:
         await asyncio.sleep(_SCRUB_INTERVAL_S + store.view.manifest.journal.size_bytes / bytes_per_s)
-        journal = store.view.manifest.journal
-        try:
-            await asyncio.to_thread(read_journal, store.directory, journal)
-        except (OSError, ValueError) as error:
-            if journal.name == store.view.manifest.journal.name:
-                _logger.error("history_damaged", cause=str(error))
-                replica.database.history_maintenance.request_new_journal()
+        await _verify_journal(replica)
+
+
+async def _verify_journal(replica: Replica) -> None:
+    store = replica.database.history.store
+    journal = store.view.manifest.journal
+    try:
+        await asyncio.to_thread(read_journal, store.directory, journal)
+    except (OSError, ValueError) as error:
+        if journal.name == store.view.manifest.journal.name:
+            _logger.error("history_damaged", cause=str(error))
+            replica.database.history_maintenance.request_new_journal()
 
 
 async def _scrub_pieces(store: HistoryStore, bytes_per_s: float) -> None:
-    """The order is random, so that restarts starve no file."""
     while True:
         await asyncio.sleep(_SCRUB_INTERVAL_S)
-        for piece in random.sample(pieces := store.view.list_pieces(), len(pieces)):
-            try:
-                await asyncio.to_thread(piece.verify_file)
-            except DamagedPieceError as error:
-                store.report_damage(error)
-            await asyncio.sleep(max(piece.info.size_bytes, _MIN_SCRUB_COST_BYTES) / bytes_per_s)
+        await _verify_pieces(store, bytes_per_s)
+
+
+async def _verify_pieces(store: HistoryStore, bytes_per_s: float) -> None:
+    """The order is random, so that restarts starve no file."""
+    for piece in random.sample(pieces := store.view.list_pieces(), len(pieces)):
+        try:
+            await asyncio.to_thread(piece.verify_file)
+        except DamagedPieceError as error:
+            store.report_damage(error)
+        await asyncio.sleep(max(piece.info.size_bytes, _MIN_SCRUB_COST_BYTES) / bytes_per_s)
 
 
 def _is_history_complete(replica: Replica) -> bool:

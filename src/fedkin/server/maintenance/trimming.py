@@ -13,7 +13,6 @@ from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.ledger.placement.durability import get_quorum_value
 from fedkin.protocol.files import write_atomically
-from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.protocol.transfer import MAX_COUNTER
 from fedkin.server.state.context import NodeContext
 
@@ -58,7 +57,10 @@ class LogTrimmer:
         while True:
             await asyncio.sleep(TRIM_INTERVAL_S)
             statuses = self._list_statuses()
-            linked_statuses = filter(None, map(context.peers.get_status, range(MAX_NODE_COUNT)))
+            linked_statuses = (
+                *context.peers.get_statuses().values(),
+                *context.peers.get_inactive_statuses().values(),
+            )
             restoring_count = restoring_count + 1 if any(each.is_restoring for each in linked_statuses) else 0
             if 0 < restoring_count <= _RESTORING_TRIM_COUNT:
                 continue

@@ -1,6 +1,7 @@
 """This node's part of a resize. The ledger has all its state, so a restart continues it."""
 
 import asyncio
+import math
 import shutil
 import time
 from collections.abc import Collection
@@ -11,15 +12,17 @@ import structlog
 from fedkin.cluster.generations import derive_config, is_member_of
 from fedkin.cluster.membership.log_chain import LogChain
 from fedkin.cluster.membership.log_directories import create_founder
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, RECONNECT_TICK_COUNT
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.placement.configuration import Configuration, Resize
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.records import ConvertedRecord, FounderRecord, ResizeStepRecord, StandbyRecord
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
-from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.conversion import Conversion
 from fedkin.server.holder.copier import LOST_RETRY_INTERVAL_S
+from fedkin.server.maintenance.history import verify_history
+from fedkin.server.maintenance.scrubbing import scrub_fragments
 from fedkin.server.resize.planner import ABSENCE_TIMEOUT_S, plan_step
 from fedkin.server.state.context import NodeContext
 
@@ -66,8 +69,6 @@ class ResizeDriver:
             async with asyncio.TaskGroup() as tasks:
                 preparation = tasks.create_task(self._prepare_repeatedly())
                 while step_id == self._get_step_id():
-                    with suppress(UnavailableError):
-                        await self.verify_generation()
                     if step_id:
                         await self._advance_resize(started_at)
                     await asyncio.sleep(HEARTBEAT_INTERVAL_S)
@@ -75,34 +76,6 @@ class ResizeDriver:
             self._error = ""
             if not step_id:
                 self._seen_at.clear()
-
-    async def verify_generation(self) -> None:
-        """Old disks with old node.toml files can be a quorum of an earlier generation, whose log has ended.
-
-        Raises `ConfigurationError` if this log lacks a peer's resize or seal, or `UnavailableError`.
-        """
-        context = self._context
-        connected_peer = context.peers.get_newest_peer()
-        sealed_peer = max((status.generation, index) for index, status in self._get_statuses().items())
-
-        def find_later_peer() -> tuple[int, int] | None:
-            if connected_peer[0] > context.state.cluster.last_generation:
-                return connected_peer
-            return sealed_peer if sealed_peer[0] > context.state.cluster.configuration.generation else None
-
-        if find_later_peer():
-            await context.ledger.wait_until_current()
-            if later_peer := find_later_peer():
-                generation, node_index = later_peer
-                raise ConfigurationError(
-                    f"node {node_index} belongs to generation {generation}, but this node's data and "
-                    "node.toml are older: copy the present node.toml to this machine. To restore the "
-                    "cluster from older copies, stop the nodes that were added since"
-                )
-
-    def _get_statuses(self) -> dict[int, PeerStatus]:
-        peers = self._context.peers
-        return {index: status for index in range(MAX_NODE_COUNT) if (status := peers.get_status(index))}
 
     def _get_step_id(self) -> tuple[str, int] | None:
         resize = self._context.state.cluster.resize
@@ -113,7 +86,7 @@ class ResizeDriver:
 
         If no node has one, any may suspend: the log has the vote of a superseded machine, which serves again.
         """
-        context, statuses = self._context, self._get_statuses()
+        context, statuses = self._context, self._context.peers.get_statuses()
         waited_s = self._measure_wait_s(statuses, step_started_at)
         first_node = next((index for index in statuses if statuses[index].has_quorum), None)
         may_suspend = first_node is None and context.is_serving and context.is_member
@@ -121,10 +94,21 @@ class ResizeDriver:
         if first_node != context.peers.node_index and not may_suspend:
             return
         record = plan_step(context.state.cluster, statuses, waited_s)
+        if record and record.action == "convert" and not self._are_standbys_linked():
+            return
         if record and (record.action == "suspend" or not may_suspend):
             with suppress(UnavailableError, OutcomeUnknownError):
                 if (await context.ledger.commit(record)).verdict is Verdict.APPLIED:
                     _logger.info("resize_advanced", generation=record.generation, action=record.action)
+
+    def _are_standbys_linked(self) -> bool:
+        """A `StandbyRecord` needs only outbound connections, and its machine may have failed since."""
+        resize, statuses = self._context.state.cluster.resize, self._context.peers.get_inactive_statuses()
+        assert resize
+        return all(
+            node in statuses and statuses[node].is_target_voting and not statuses[node].resize_error
+            for node in resize.replaced_nodes
+        )
 
     def _measure_wait_s(self, reachable_nodes: Collection[int], step_started_at: float) -> float:
         """Return `waited_s` of `plan_step`. A replaced node's machine changes with the step."""
@@ -156,6 +140,8 @@ class ResizeDriver:
     async def _prepare_target(self, resize: Resize) -> None:
         context, target, index = self._context, resize.target, self._context.config.node_index
         is_converting, step_position = resize.step == "converting", resize.step_position
+        if index in resize.new_nodes and not is_converting:
+            await self._check_inbound_links(resize.source)
         if index not in resize.founder_ids:
             await self._check_space(target)
             await context.replica.sync_history()
@@ -169,6 +155,8 @@ class ResizeDriver:
         elif is_converting:
             while not (incarnation := context.incarnation):
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            if target.node_count < resize.source.node_count and not is_replacement:
+                await self._verify_kept_copies(resize)
             await self._conversion.convert_fragments(target)
             if is_replacement and not self._catch_up.list_lost_ids() <= self._standby_lost_ids:
                 # The old machine may have their last copies, and the switch would erase it.
@@ -178,6 +166,12 @@ class ResizeDriver:
             await context.replica.sync_history()
             record = ConvertedRecord(target.generation, index, incarnation, step_position)
             await context.ledger.commit(record)
+
+    async def _verify_kept_copies(self, resize: Resize) -> None:
+        """The switch erases other copies, so damage must be found while they can still repair it."""
+        await verify_history(self._context.replica)
+        if resize.target.layout_tag == resize.source.layout_tag:  # Otherwise all fragments are built anew.
+            await scrub_fragments(self._context.fragments, math.inf)
 
     async def _copy_as_standby(self) -> None:
         """This machine cannot read from the one that it replaces, so the other nodes must repair first."""
@@ -189,6 +183,20 @@ class ResizeDriver:
             if not all(each.is_repaired for each in self._context.peers.get_serving_nodes().values()):
                 deadline = time.monotonic() + _LOST_UPLOAD_TIMEOUT_S
         self._standby_lost_ids = self._catch_up.lost_ids
+
+    async def _check_inbound_links(self, source: Configuration) -> None:
+        """A new machine that only connects outward would count as failed from the switch on."""
+        context, quorum_size = self._context, get_quorum_size(source.node_count)
+        for _ in range(2 * RECONNECT_TICK_COUNT):
+            if (
+                len(context.peers.list_subscribed_nodes().intersection(range(source.node_count)))
+                >= quorum_size
+            ):
+                return
+            await context.ledger.wait_until_current()  # Otherwise the other nodes may be down.
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        address = (member := context.config.member).get_address(member.peer_port)
+        raise ConfigurationError(f"no quorum of the nodes has connected to its peer_port, {address}")
 
     async def _check_space(self, target: Configuration) -> None:
         context, config = self._context, self._context.config

@@ -79,10 +79,11 @@ def _get_progress(context: NodeContext, index: int) -> NodeProgress:
     cluster = context.state.cluster
     resize = cluster.resize
     assert resize
-    if resize.step == "joining" and index in resize.replaced_nodes:  # No node is linked to its new machine.
-        if index not in resize.founder_ids:
-            return NodeProgress(index, "unreachable", error="it is not running, or its log has the cause")
-        return NodeProgress(index, "waiting" if index in resize.standby_nodes else "joining")
+    if resize.step == "joining" and index in resize.replaced_nodes:
+        if not (standby := context.peers.get_inactive_statuses().get(index)):
+            return NodeProgress(index, "unreachable")
+        is_waiting = index in resize.standby_nodes and standby.is_target_voting
+        return NodeProgress(index, "waiting" if is_waiting else "joining", error=standby.resize_error)
     if not (status := context.peers.get_status(index)):
         return NodeProgress(index, "unreachable")
     if not (status.is_serving and status.is_target_voting):
