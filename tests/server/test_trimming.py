@@ -17,7 +17,7 @@ SERVING = PeerStatus(is_serving=True, has_joined=True, has_quorum=True)
 
 @pytest.fixture
 def list_trimmed_positions(monkeypatch, tmp_path):
-    async def run_trimmer(first_status, interval_count, own_status=SERVING):
+    async def run_trimmer(first_status, interval_count, own_status=SERVING, standby_status=SERVING):
         """Run node 1 of 3. Nodes 1 and 2 sync one more position in each trim interval, and node 0 none."""
         statuses, positions = {0: first_status, 1: own_status}, []
 
@@ -29,7 +29,12 @@ def list_trimmed_positions(monkeypatch, tmp_path):
             config=SimpleNamespace(node_index=1, data_path=tmp_path),
             state=create_state(3),
             ledger=SimpleNamespace(log=SimpleNamespace(trim=trim)),
-            peers=SimpleNamespace(get_status=statuses.get, node_count=3),
+            peers=SimpleNamespace(
+                get_status=statuses.get,
+                get_statuses=statuses.copy,
+                get_inactive_statuses=lambda: {0: standby_status},
+                node_count=3,
+            ),
         )
         trimmer = trimming.LogTrimmer(context)
 
@@ -63,6 +68,11 @@ async def test_log_is_kept_for_a_limited_time_while_a_node_restores_a_snapshot(l
     status = PeerStatus(is_restoring=True)
     assert await list_trimmed_positions(status, 300) == []
     assert (await list_trimmed_positions(status, 400))[-1] == 389
+
+
+async def test_log_is_kept_while_a_standby_restores_a_snapshot(list_trimmed_positions):
+    status, standby_status = replace(SERVING, has_quorum=False), PeerStatus(is_restoring=True)
+    assert await list_trimmed_positions(status, 300, standby_status=standby_status) == []
 
 
 async def test_nodes_that_have_joined_trim_before_they_serve(list_trimmed_positions):
