@@ -5,8 +5,10 @@ import functools
 import os
 import queue
 import secrets
+import sys
 import threading
-from collections.abc import AsyncIterable, Callable, Sequence
+import time
+from collections.abc import AsyncIterable, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +18,8 @@ from fedkin.object_store.store import DELETION_GROUP_SIZE, OPERATION_TIMEOUT_S, 
 from fedkin.protocol.files import sync_directory, sync_path, write_atomically
 
 _THREAD_COUNT = 4
-_MIN_WRITE_BYTES = 2**20
+_CHUNK_BYTES = 2**20
+"""Each read and write of this size has its own timeout."""
 
 Result = TypeVar("Result")
 
@@ -29,6 +32,7 @@ class DirectoryStore:
         self._root = root
         self._synced_directories: set[Path] = set()
         self._operations = queue.SimpleQueue[tuple[Callable[[], Any], Future[Any]]]()
+        self._last_start_time = 0.0
         # The process would wait at its exit for a thread of a `ThreadPoolExecutor` on a mount that hangs.
         for _ in range(_THREAD_COUNT):
             threading.Thread(target=self._run_operations, name="object-store", daemon=True).start()
@@ -41,6 +45,7 @@ class DirectoryStore:
 
     async def write_stream(self, key: str, groups: AsyncIterable[Sequence[bytes | memoryview]]) -> None:
         path, pending, offset = self._root / key, list[bytes | memoryview](), 0
+        pending_bytes = 0
         temporary_path = _create_temporary_path(path)
 
         def append_buffers(is_last: bool) -> int:
@@ -61,25 +66,33 @@ class DirectoryStore:
 
         try:
             async for buffers in groups:
-                pending += buffers
-                if sum(map(len, pending)) >= _MIN_WRITE_BYTES:
-                    offset = await self._run_in_thread(lambda: append_buffers(is_last=False))
-                    pending.clear()
+                for chunk in _split_buffers(buffers):
+                    pending.append(chunk)
+                    if (pending_bytes := pending_bytes + len(chunk)) >= _CHUNK_BYTES:
+                        offset = await self._run_in_thread(lambda: append_buffers(is_last=False))
+                        pending, pending_bytes = [], 0
             await self._run_in_thread(lambda: append_buffers(is_last=True))
         except BaseException:
             self._operations.put((temporary_path.unlink, Future()))
             raise
 
     async def read_object(self, key: str) -> bytes | None:
-        return await self._read_if_present((self._root / key).read_bytes)
+        return await self.read_range(key, 0, sys.maxsize)
 
     async def read_range(self, key: str, offset: int, size_bytes: int) -> bytes | None:
-        def read_file() -> bytes:
+        def read_chunk(start: int) -> bytes:
             with (self._root / key).open("rb") as file:
-                file.seek(offset)
-                return file.read(size_bytes)
+                file.seek(offset + start)
+                return file.read(min(_CHUNK_BYTES, size_bytes - start))
 
-        return await self._read_if_present(read_file)
+        chunks = []
+        for start in range(0, size_bytes or 1, _CHUNK_BYTES):
+            if (chunk := await self._read_if_present(functools.partial(read_chunk, start))) is None:
+                return None
+            chunks.append(chunk)
+            if len(chunk) < _CHUNK_BYTES:
+                break
+        return b"".join(chunks)
 
     async def delete_objects(self, keys: Sequence[str]) -> None:
         for start in range(0, len(keys), DELETION_GROUP_SIZE):
@@ -133,13 +146,33 @@ class DirectoryStore:
             del operation, future  # They refer to the content of an object.
 
     async def _run_in_thread(self, operation: Callable[[], Result]) -> Result:
-        self._operations.put((operation, future := Future[Result]()))
+        """The time in the queue counts toward the timeout only while no operation starts."""
+        queued_time, start_time = time.monotonic(), 0.0
+
+        def run_operation() -> Result:
+            nonlocal start_time
+            self._last_start_time = start_time = time.monotonic()
+            return operation()
+
+        self._operations.put((run_operation, future := Future[Result]()))
+        result = asyncio.wrap_future(future)
         try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_S):
-                return await asyncio.wrap_future(future)
+            while not result.done():
+                deadline = (start_time or max(queued_time, self._last_start_time)) + OPERATION_TIMEOUT_S
+                if time.monotonic() >= deadline:
+                    raise TimeoutError
+                await asyncio.wait([result], timeout=deadline - time.monotonic())
+            return result.result()
         except OSError as error:
             reason = str(error) or f"no response in {OPERATION_TIMEOUT_S:g} s"
             raise ObjectStoreError(f"cannot access the directory {self.url}: {reason}") from error
+        finally:
+            result.cancel()
+
+
+def _split_buffers(buffers: Sequence[bytes | memoryview]) -> Iterator[memoryview]:
+    for view in map(memoryview, buffers):
+        yield from (view[start : start + _CHUNK_BYTES] for start in range(0, len(view), _CHUNK_BYTES))
 
 
 def _delete_files(paths: list[Path]) -> None:

@@ -17,7 +17,8 @@ class ObjectStoreError(UnavailableError):
 class ObjectStore(Protocol):
     """A key is a relative path with `/` as its separator. A write is atomic, and durable when it returns.
 
-    Each method raises `ObjectStoreError` if it fails or takes longer than `OPERATION_TIMEOUT_S`.
+    Each method raises `ObjectStoreError` if it fails or stalls. A transfer that advances may take longer
+    than `OPERATION_TIMEOUT_S`.
     """
 
     url: str

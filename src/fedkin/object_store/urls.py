@@ -53,4 +53,8 @@ def _is_valid_s3_url(parts: SplitResult) -> bool:
         if endpoint.scheme not in ("http", "https") or not endpoint.hostname or endpoint.port == 0:
             return False
     has_bucket = bool(parts.netloc) and not set(parts.netloc) & set("@: ")
-    return has_bucket and not parts.fragment and options.keys() <= _S3_OPTIONS and all(options.values())
+    prefix = unquote(parts.path).strip("/")
+    if prefix and set(prefix.split("/")) & {"", ".", ".."}:
+        return False
+    has_valid_values = all(value.split() == [value] for value in options.values())
+    return has_bucket and not parts.fragment and options.keys() <= _S3_OPTIONS and has_valid_values
