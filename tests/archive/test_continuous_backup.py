@@ -11,7 +11,7 @@ from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.ledger.rules.imports import CLIENT_DECODER, MODEL_DECODER
 from fedkin.server.backup.formats import ClientPage, SegmentRows, decode_block
-from fedkin.server.backup.service import choose_node
+from fedkin.server.runtime.jobs import rank_nodes
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import (
     create_federation,
@@ -62,7 +62,7 @@ def list_objects(archive, kind="*"):
 
 
 def check_site_loss(archive):
-    writer_index = choose_node("chain", (0, 1, 2))
+    writer_index = rank_nodes(((0, True), (1, True), (2, True)), "chain")[0]
     node_index = (writer_index + 1) % 3
     with LocalCluster(3, archive=archive, node_settings=SETTINGS) as lost:
         clients = create_long_history(lost, "chain", sync_count=8)
@@ -232,7 +232,10 @@ def test_restore_survives_a_damaged_segment_and_the_owner_repairs_it(damage):
         wait_for_backup(cluster)
         for path in list_objects(cluster.archive, "segment")[:-1]:
             path.unlink() if damage == "missing" else path.write_bytes(path.read_bytes()[::-1])
-        with restore_archive(cluster.archive, 1, "--rehearsal") as rehearsal:
+        with LocalCluster(1, archive=cluster.archive, node_settings=SETTINGS) as rehearsal:
+            output = run_command(rehearsal, "federation", "restore", "--from-archive", "chain", exit_code=4)
+            assert "The latest uploads 1 of b, 1 of c are lost" in output
+            resume_federation(rehearsal, "chain", "--rehearsal")
             assert [get_read_status(rehearsal, each) for each in clients] == [200, 200, 200]
             assert rehearsal.admin.get_upload("chain", "a", 2)["weight"][0] == 2
             wait_for_backfill(rehearsal)

@@ -3,12 +3,15 @@
 import sys
 from contextlib import contextmanager
 
+import numpy as np
+
 from fedkin.client.admin.audit import audit_uploads
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request
 from tests.archive.test_continuous_backup import (
     SETTINGS,
+    has_client_data,
     list_objects,
     restore_archive,
     sync_until_done,
@@ -110,11 +113,12 @@ def test_owner_keeps_a_damaged_backup_until_its_replacement_is_complete(tmp_path
         )
 
 
-def test_restore_of_an_older_file_keeps_the_later_backup_until_an_erasure(tmp_path):
+def test_restore_of_an_older_file_keeps_the_later_backup_without_erased_rows(tmp_path):
     with start_site(archive := tmp_path / "archive") as cluster:
         clients = create_long_history(cluster, "chain", 1)
         run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
         sync_until_done(clients[0], 2)
+        sync_until_done(clients[1], 12345)
         wait_for_backup(cluster)
         run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
         resume_federation(cluster, "chain")
@@ -131,4 +135,10 @@ def test_restore_of_an_older_file_keeps_the_later_backup_until_an_erasure(tmp_pa
             assert rehearsal.admin.get_upload("chain", clients[0].client_id, 2)["weight"][0] == 2
         assert count_backups(archive) == 2
         cluster.admin.erase_client("chain", clients[1].client_id, confirm=clients[1].client_id)
-        wait_until(lambda: count_backups(archive) == 1, "the erasure deletes the kept backup")
+        arguments = archive, clients[1].client_id, np.full(4, 12345, np.float32).tobytes()
+        wait_until(lambda: not has_client_data(*arguments), "the erasure reaches both backups")
+        run_command(cluster, *command, "--replace")
+        resume_federation(cluster, "chain")
+        wait_for_backfill(cluster)
+        assert cluster.admin.get_upload("chain", clients[0].client_id, 2)["weight"][0] == 2
+        assert [each.send("GET", "/model").status for each in clients[:3]] == [200, 401, 200]

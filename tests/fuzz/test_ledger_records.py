@@ -25,7 +25,7 @@ from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings, Location
 from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.protocol.schema import TensorSpec, compute_digest
-from fedkin.protocol.transfer import ChangeLogInfo, ExportBase, ExportCursor, ExportSummary
+from fedkin.protocol.transfer import ChangeLogInfo, ExportBase, ExportCursor, ExportSummary, Omission
 from fedkin.server.state.federations import FederationRegistry
 from tests.ledger.records import PROFILE, LedgerDriver, create_blend
 
@@ -176,6 +176,7 @@ def generate_records(driver):
     old_model = msgspec.msgpack.encode(replace(models[0], round_id=get_lifecycle("g").import_position + 1))
     yield records.BackfillUploadsRecord("g", uploads[:1], (0, 1), get_lifecycle("g").history_key)
     yield records.BackfillModelsRecord("g", [old_model], 1, True, get_lifecycle("g").history_key)
+    yield records.OmissionRecord("g", get_lifecycle("g").import_position, Omission("an upload", True))
     yield driver.create_upload("a", 2, [4], federation="g")
     attempt_id, tensor_list = (
         create_attempt_id(driver.cluster.position),

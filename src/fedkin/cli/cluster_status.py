@@ -177,6 +177,10 @@ def _print_archive_status(archive: ArchiveStatus | None) -> None:
         click.echo(f"Not archived yet: changes of {', '.join(archive.pending_federations)}.")
     if lags_s := archive.backup_lags_s:
         click.echo(f"The continuous backup lacks the last {max(lags_s.values()):.0f} s at most.")
+    if ages_s := archive.backup_check_ages_s:
+        click.echo(
+            f"All of it was written or reread within the last {max(ages_s.values()) / 3600:.1f} hours."
+        )
     if late_names := _list_late_backups(archive):
         click.echo(f"BACKUP BEHIND: {', '.join(late_names)}.")
     for index, error in sorted(archive.backup_errors.items()):

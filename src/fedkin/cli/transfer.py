@@ -22,6 +22,7 @@ from fedkin.client.transfer import (
     abandon_backfill,
     back_up_federation,
     cancel_move,
+    list_omissions,
     move_federation,
     restore_federation,
     restore_from_archive,
@@ -32,7 +33,7 @@ from fedkin.client.transfer.page_streams import describe_lost_upload
 from fedkin.migrations.client.legacy_logs import ChangeLog, read_change_log
 from fedkin.protocol.admin import RestoreGap
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidRequestError
-from fedkin.protocol.transfer import ExportSummary
+from fedkin.protocol.transfer import ExportSummary, Omission
 
 _confirm_option = click.option("--confirm", metavar="NAME", help="The name again, instead of the prompt.")
 
@@ -67,7 +68,9 @@ def verify_backup(file: Path) -> None:
     "--previous", "previous_count", count=True, help="Use the archived backup before the latest. Repeatable."
 )
 @click.option("--replace", "replaces", is_flag=True, help="Delete the cluster's federation of that name.")
-@click.option("--accept-missing", is_flag=True, help="Treat uploads whose bytes FILE lacks as lost.")
+@click.option(
+    "--accept-missing", is_flag=True, help="Restore a backup that is damaged, incomplete or far behind."
+)
 @pass_admin_client
 def restore_backup(
     admin: AdminClient,
@@ -80,25 +83,33 @@ def restore_backup(
 ) -> None:
     """Import FILE, or the backup in the archive, into a cluster of any size.
 
-    Repeat the command to continue after an interruption.
+    Repeat the command to continue after an interruption. It exits with 4 if it has left out a part of the
+    backup in the archive.
     """
+    is_new, omissions = True, list[Omission]()
     if file and not (archived_name or origin_id or previous_count):
         name = restore_federation(
             admin, file, replaces=replaces, accept_missing=accept_missing, on_progress=_print_progress
         )
     elif archived_name and not file:
         name = archived_name
-        restore_from_archive(
+        is_new = restore_from_archive(
             admin,
             name,
             replaces=replaces,
             origin_id=origin_id,
             previous_count=previous_count,
+            accept_missing=accept_missing,
             on_progress=_print_progress,
         )
+        omissions, is_final = list_omissions(admin, name)
+        if not is_final:
+            _print_progress(
+                "The nodes go on with the older uploads. 'restore-report' will name any that are lost"
+            )
     else:
         raise click.UsageError("Pass either FILE or --from-archive NAME.")
-    click.echo(f"Restored federation {name}")
+    click.echo(f"Restored federation {name}" if is_new else f"Federation {name} already has this backup")
     if admin.get_federation(name).phase == "suspended":
         _print_missing_changes(name, missing := admin.find_missing_changes(name))
         options = " --take-over" * bool(missing.plan.other_owner)
@@ -113,6 +124,9 @@ def restore_backup(
                 "Clients will then upload their training since the backup. To refuse that, first run: "
                 f"fedkin federation rollback {name} --to {datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
             )
+    _print_omissions(omissions)
+    if omissions and not accept_missing:
+        raise SystemExit(4)
 
 
 @click.command("abandon-backfill")
@@ -166,6 +180,9 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     is_flag=True,
     help="Resume it although no archive has all of its changes, or a move's destination may serve.",
 )
+@click.option(
+    "--accept-missing", is_flag=True, help="Resume it although its restore has lost latest uploads or models."
+)
 @click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @click.option(
     "--skip-erasure",
@@ -201,6 +218,7 @@ def resume_federation(
     take_over: bool,
     rehearsal: bool,
     trust_credentials: bool,
+    accept_missing: bool,
     undelete: bool,
     skipped_erasure_ids: tuple[str, ...],
     skip_rollbacks: bool,
@@ -215,6 +233,7 @@ def resume_federation(
     is_interactive = not confirmations and sys.stdin.isatty()
 
     def confirm_changes(missing: MissingChanges, is_permitted: bool) -> None:
+        _print_omissions(missing.report.omissions)
         _print_missing_changes(name, missing, skipped_erasure_ids, skip_rollbacks)
         if not is_permitted or confirmations:
             return
@@ -235,6 +254,7 @@ def resume_federation(
         confirmed_erasure_ids=None if is_interactive else confirmations,
         rehearsal=rehearsal,
         undelete=undelete,
+        accept_missing=accept_missing,
         trust_credentials=trust_credentials,
         skipped_erasure_ids=skipped_erasure_ids,
         skip_rollbacks=skip_rollbacks,
@@ -259,6 +279,7 @@ def show_restore_report(admin: AdminClient, name: str, as_json: bool) -> None:
         print_json(report)
         return
     click.echo(f"The backup ends at round {report.round_id}, {format_time(report.time_s)}")
+    _print_omissions(report.omissions)
     print_table(
         ["CLIENT", "CREDENTIAL", "BACKUP SEQUENCE", "BACKUP VERSION", "MISSING SEQUENCES"],
         (
@@ -357,6 +378,13 @@ def _read_changes(path: Path, name: str, origin_id: str) -> ChangeLog:
 
 def _print_progress(text: str) -> None:
     click.echo(text, err=True)
+
+
+def _print_omissions(omissions: list[Omission]) -> None:
+    if omissions:
+        click.echo("The backup is DAMAGED or incomplete, so the restore has left out:")
+    for omission in omissions:
+        click.echo(f"  {omission.description}")
 
 
 def _print_missing_changes(

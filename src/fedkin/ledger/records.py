@@ -29,6 +29,7 @@ from fedkin.protocol.transfer import (
     ExportBase,
     ExportCursor,
     ExportSummary,
+    Omission,
 )
 
 FORMAT_VERSION = FORMATS_BY_LEVEL[MAX_LEVEL].log_entry
@@ -385,6 +386,14 @@ class BackfillModelsRecord(_Record, frozen=True):
     history: HistoryKey
 
 
+class OmissionRecord(_Record, frozen=True):
+    """From level 2. It is for the import at `import_position`."""
+
+    federation: str
+    import_position: Counter
+    omission: Omission
+
+
 class CopiedDiskRecord(_Record, frozen=True):
     """A quorum has started on copies of its data directories. Without `timeline_id`, only one node has."""
 
@@ -621,6 +630,7 @@ Record: TypeAlias = (
     | BackfillStartRecord
     | BackfillUploadsRecord
     | BackfillModelsRecord
+    | OmissionRecord
 )
 
 

@@ -35,6 +35,7 @@ from fedkin.protocol.transfer import (
     ExportCursor,
     ExportSummary,
     HandOver,
+    Omission,
 )
 
 
@@ -110,6 +111,8 @@ class ImportProgress(msgspec.Struct, array_like=True):
     model_ages: list[AgeMark] = []
     receipt_round_ids: dict[int, int] = {}
     """By `expiry_age_s`, the highest round id of an imported upload."""
+    omissions: list[Omission] = []
+    """Empty before level 2."""
 
     def get_upload_id(self, source_upload_id: int) -> int:
         """Return the id here. For an upload that is not imported, it is 0 or no id of this federation."""

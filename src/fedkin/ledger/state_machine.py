@@ -38,6 +38,7 @@ from fedkin.ledger.records import (
     ManifestRecord,
     ModelReadRecord,
     ModelRecord,
+    OmissionRecord,
     PartitionRecord,
     PhaseRecord,
     ProgressRecord,
@@ -184,6 +185,8 @@ class StateMachine:
                 return Outcome(imports.apply_rows(state, changes, record))
             case ImportPageRecord():
                 return Outcome(imports.apply_page(state, changes, record))
+            case OmissionRecord():
+                return Outcome(imports.apply_omission(state, changes, record))
             case BackfillStartRecord():
                 return Outcome(backfill.apply_start(state, changes, record))
             case BackfillUploadsRecord():

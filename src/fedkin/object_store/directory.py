@@ -171,7 +171,7 @@ class DirectoryStore:
 
 
 def _split_buffers(buffers: Sequence[bytes | memoryview]) -> Iterator[memoryview]:
-    for view in map(memoryview, buffers):
+    for view in (memoryview(each) for each in buffers):
         yield from (view[start : start + _CHUNK_BYTES] for start in range(0, len(view), _CHUNK_BYTES))
 
 

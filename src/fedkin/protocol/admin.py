@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from fedkin.protocol.transfer import Counter
+from fedkin.protocol.transfer import Counter, Omission
 
 MAX_CREDENTIAL_COUNT = 2000
 MAX_CLIENT_PAGE_SIZE = 2000
@@ -124,6 +124,8 @@ class RestoreReport(Struct, frozen=True):
     time_s: float
     """Unix time of the backup. For copied data directories, that of their newest upload."""
     clients: list[RestoreGap]
+    omissions: list[Omission] = []
+    """What the backup itself lacked. The list can grow until the backfill has ended."""
 
 
 class StaleReads(Struct, frozen=True):

@@ -25,6 +25,8 @@ from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus, UnixTime
 IDENTITY_KEY = "identity"
 REVOKED_TOKENS_PREFIX = "revoked-tokens"
 MAX_BACKUP_LAG_S = 60.0
+VERIFIED_NONCE_PREFIX = "00000002"
+"""In a manifest's name. Release 0.5.0, which confirmed manifests without their client rows, omits it."""
 
 RandomId: TypeAlias = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 CounterFloor: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_COUNTER // 2)]
@@ -116,6 +118,17 @@ class BackupProgress(Struct, frozen=True, array_like=True):
     """The backup ends at this upload and this position."""
     started_at_s: float = 0.0
     """The ledger time of its first manifest."""
+    checked_at_s: float = 0.0
+    """See `Manifest.checked_at_s`. It is 0 before level 2."""
+
+    @property
+    def is_verified(self) -> bool:
+        return self.manifest_name.partition(".")[2].startswith(VERIFIED_NONCE_PREFIX)
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether a writer has found a damaged object, and no manifest has replaced it yet."""
+        return not self.change_key
 
 
 class PendingChanges(Struct, frozen=True):
@@ -153,6 +166,8 @@ class TakeOverPlan(Struct, frozen=True):
     """Those of `erased_ids` that a cluster erased which took the federation from this one."""
     unarchived_sequences: dict[str, int] = {}
     """After another cluster's take-over, by client_id, a latest upload that this cluster's backup lacks."""
+    required_omission: str = ""
+    """The first latest upload or input of a model that the restore has left out."""
 
 
 class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -176,6 +191,8 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """State that the plan's `other_owner` is stopped for good."""
     confirmed_erasure_ids: list[str] = []
     """Those of the plan's `unconfirmed_erasure_ids` whose erasure is to be repeated."""
+    accepts_missing: bool = False
+    """Serve it despite the plan's `required_omission`."""
 
 
 class TakeOverResult(Struct, frozen=True):

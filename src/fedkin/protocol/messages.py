@@ -222,6 +222,8 @@ class ArchiveStatus(Struct, frozen=True):
     """Federations whose continuous backup does not have all old uploads and lineages yet."""
     backup_errors: dict[int, str] = {}
     """By node index, why a continuous backup or a restore from one is not advancing."""
+    backup_check_ages_s: dict[str, float] = {}
+    """By federation, the seconds since all of its continuous backup was last written or reread."""
 
 
 class ClusterStatus(Struct, frozen=True):

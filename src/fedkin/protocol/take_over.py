@@ -47,6 +47,12 @@ def check_statements(
             f"revoked tokens could become valid again, since {cause}: repeat the later changes yourself, "
             "and pass --trust-credentials"
         )
+    if plan.required_omission and not request.accepts_missing:
+        options.append("--accept-missing")
+        reasons.append(
+            f"its restore has left out a part of a damaged backup ({plan.required_omission}): repair the "
+            "archive and restore it again, or pass --accept-missing"
+        )
     decided_ids = {*request.skipped_erasure_ids, *request.confirmed_erasure_ids}
     if client_ids := [each for each in plan.unconfirmed_erasure_ids if each not in decided_ids]:
         options += [f"--confirm {each}" for each in (name, *client_ids)]

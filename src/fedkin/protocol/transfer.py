@@ -29,6 +29,8 @@ MIN_BACKFILL_UPLOAD_COUNT = 4096
 ARCHIVE_SOURCE_MARKER = "-archive"
 """In the `source_id` of a restore from a continuous backup, between its history id and its directory."""
 
+MAX_OMISSION_LENGTH = 2000
+
 MAX_COUNTER = 2**62
 COUNTER_MARGIN = 10**6
 """The versions that a client is assumed to have received since a restore that no clock has reached yet."""
@@ -234,6 +236,14 @@ class UploadBatch(Struct, frozen=True):
 
     def list_lost_receipts(self) -> list[Receipt]:
         return [upload.receipt for upload in self.uploads if self.is_lost(upload)]
+
+
+class Omission(Struct, frozen=True):
+    """Something that a restore from the archive has left out, because the backup is damaged or incomplete."""
+
+    description: Annotated[str, Meta(max_length=MAX_OMISSION_LENGTH)]
+    is_required: bool = False
+    """Whether it changes a client's latest upload or its model."""
 
 
 class ImportStatus(Struct, frozen=True):

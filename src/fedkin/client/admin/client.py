@@ -272,6 +272,7 @@ class AdminClient(TokenApi, ReplacementApi):
         take_over: bool = False,
         rehearsal: bool = False,
         undelete: bool = False,
+        accept_missing: bool = False,
         trust_credentials: bool = False,
         skipped_erasure_ids: Collection[str] = (),
         confirmed_erasure_ids: Collection[str] | None = (),
@@ -286,7 +287,7 @@ class AdminClient(TokenApi, ReplacementApi):
         `take_over`), if it was deleted (unless `undelete`), or if changes may be unknown (unless
         `trust_credentials`). A `rehearsal` instead detaches this copy. If another cluster took it from this
         one, each of that cluster's erasures must be in `skipped_erasure_ids` or in `confirmed_erasure_ids`,
-        where None stands for all.
+        where None stands for all. `accept_missing` accepts the latest uploads that a damaged backup lacked.
         """
         if take_over and rehearsal:
             raise InvalidRequestError("--take-over and --rehearsal exclude each other")
@@ -305,6 +306,7 @@ class AdminClient(TokenApi, ReplacementApi):
             skip_rollbacks,
             takes_over=take_over,
             confirmed_erasure_ids=confirmed_erasure_ids,
+            accepts_missing=accept_missing,
         ).resume_federation(confirm_changes)
 
     def _set_token_hashes(

@@ -40,6 +40,7 @@ class Resumption:
     takes_over: bool = False
     confirmed_erasure_ids: Collection[str] | None = ()
     """None if `confirm_changes` asks for each."""
+    accepts_missing: bool = False
 
     def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
         """`confirm_changes` also learns whether the resumption is permitted, and raises to cancel it."""
@@ -78,6 +79,7 @@ class Resumption:
             self.skips_rollbacks,
             takes_over=self.takes_over and bool(missing.plan.other_owner),
             confirmed_erasure_ids=confirmed_ids,
+            accepts_missing=self.accepts_missing,
         )
 
     def find_missing_changes(self) -> MissingChanges:

@@ -1,6 +1,6 @@
 """Backs up, restores and moves a federation."""
 
-from fedkin.client.transfer.archive_restore import restore_from_archive
+from fedkin.client.transfer.archive_restore import list_omissions, restore_from_archive
 from fedkin.client.transfer.backup import (
     abandon_backfill,
     back_up_federation,
@@ -13,6 +13,7 @@ __all__ = [
     "abandon_backfill",
     "back_up_federation",
     "cancel_move",
+    "list_omissions",
     "move_federation",
     "restore_federation",
     "restore_from_archive",

@@ -7,7 +7,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Verdict
-from fedkin.ledger.records import ImportedUpload, ImportPageRecord, ImportRowsRecord, ImportUploadsRecord
+from fedkin.ledger.records import (
+    ImportedUpload,
+    ImportPageRecord,
+    ImportRowsRecord,
+    ImportUploadsRecord,
+    OmissionRecord,
+)
 from fedkin.ledger.rules.ages import round_age
 from fedkin.ledger.rules.erasure import record_erasure
 from fedkin.ledger.rules.uploads import check_fragments, check_upload_placements
@@ -23,9 +29,12 @@ from fedkin.ledger.state import (
     Retention,
     Upload,
 )
+from fedkin.protocol.transfer import Omission
 
 CLIENT_DECODER = msgspec.msgpack.Decoder(ClientRow)
 MODEL_DECODER = msgspec.msgpack.Decoder(Model)
+_MAX_OMISSION_COUNT = 64
+_FURTHER_OMISSIONS = "Further rows, which only the log events restore_omitted name"
 _MAX_ID_GAP = 2**32
 """A gap between source ids is kept up to this size, so that no import can use up the cluster's ids."""
 
@@ -181,6 +190,21 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
         progress.is_complete = False
         if client.erased_sequence > erased_sequence:
             record_erasure(state, changes, federation, client)
+    return Verdict.APPLIED
+
+
+def apply_omission(state: LedgerState, changes: Changes, record: OmissionRecord) -> Verdict:
+    federation, omission = state.federations.get(record.federation), record.omission
+    if not (federation and (progress := federation.lifecycle.imported)):
+        return Verdict.UNKNOWN_TARGET
+    if federation.lifecycle.import_position != record.import_position:
+        return Verdict.PREDECESSOR_CHANGED
+    if len(progress.omissions) >= _MAX_OMISSION_COUNT and omission not in progress.omissions:
+        omission = Omission(_FURTHER_OMISSIONS, omission.is_required)
+    if omission in progress.omissions:
+        return Verdict.DUPLICATE
+    progress.omissions.append(omission)
+    changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 
 

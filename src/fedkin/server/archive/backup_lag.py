@@ -41,26 +41,44 @@ class BackupLags:
         self._context = context
         self._current_times_s: dict[str, float] = {}
         """By federation, the last Unix time at which its backup lacked nothing, as far as this node knows."""
+        self._seen_times_s: dict[str, tuple[float, float]] = {}
+        """By federation, the last manifest's time by its writer's clock, and by this node's."""
 
     def update_lags(self) -> dict[str, float]:
         """Return by federation an upper bound on the age of the oldest change that its backup lacks."""
         state, now_s, times_s = self._context.state, time.time(), {}
+        has_earlier_release = any(
+            each.max_level < 2 for each in state.cluster.nodes[: state.cluster.node_count]
+        )
         for name, federation in state.federations.items():
             lifecycle = federation.lifecycle
             if not (lifecycle.needs_chain or get_backup_chain(state, federation)):
                 continue
-            if not (backup := lifecycle.chain.backup if lifecycle.chain else None):
+            backup = lifecycle.chain.backup if lifecycle.chain else None
+            if backup and not backup.is_verified and has_earlier_release:  # Its writer may be such a node.
+                is_current = backup.change_key == get_change_key(state, federation)
+                times_s[name] = now_s - _MIN_LAG_S if is_current else min(backup.time_s, now_s - _MIN_LAG_S)
+            elif not (backup and backup.is_verified) or backup.is_damaged:
                 times_s[name] = self._current_times_s.get(
                     name, now_s - self._context.config.archive_interval_s
                 )
             elif backup.change_key == get_change_key(state, federation):
                 times_s[name] = now_s
             else:
-                times_s[name] = max(
-                    self._current_times_s.get(name, 0.0), min(backup.time_s, now_s - _MIN_LAG_S)
-                )
+                if (seen := self._seen_times_s.get(name)) is None or seen[0] != backup.time_s:
+                    seen = self._seen_times_s[name] = backup.time_s, min(backup.time_s, now_s - _MIN_LAG_S)
+                times_s[name] = max(self._current_times_s.get(name, 0.0), seen[1])
         self._current_times_s = times_s
         return {name: now_s - time_s for name, time_s in times_s.items()}
+
+    def list_check_ages(self) -> dict[str, float]:
+        state = self._context.state
+        chains = {name: get_backup_chain(state, each) for name, each in state.federations.items()}
+        return {
+            name: state.cluster.clock_s - chain.backup.checked_at_s
+            for name, chain in chains.items()
+            if chain and chain.backup and chain.backup.checked_at_s
+        }
 
     def list_incomplete_names(self) -> list[str]:
         federations = self._context.state.federations
@@ -68,5 +86,7 @@ class BackupLags:
             name: each.lifecycle.chain for name, each in federations.items() if name in self._current_times_s
         }
         return sorted(
-            name for name, each in chains.items() if not (each and each.backup and each.backup.is_complete)
+            name
+            for name, each in chains.items()
+            if not (each and each.backup and each.backup.is_complete and each.backup.is_verified)
         )

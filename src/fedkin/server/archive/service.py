@@ -169,6 +169,7 @@ class ArchiveService:
                 for index, each in context.peers.get_serving_nodes().items()
                 if each.backup_error
             },
+            self.backup_lags.list_check_ages(),
         )
 
     def get_errors(self) -> dict[int, str]:

@@ -27,12 +27,15 @@ class CompactionPolicy:
     clock_s: float
     erasures: Mapping[str, tuple[int, int]]
     erasure_count: int
+    merges_segments: bool = True
 
     def iterate_rewrites(self, segments: Sequence[Segment]) -> Iterator[Sequence[Segment]]:
         """Yield disjoint runs of consecutive segments, each of which is to become one."""
         start = 0
         while start < len(segments):
-            count = self._count_mergeable(segments[start : start + MERGED_SEGMENT_COUNT])
+            count = self._count_mergeable(
+                segments[start : start + MERGED_SEGMENT_COUNT * self.merges_segments]
+            )
             if count or self._is_outdated(segments[start]):
                 yield segments[start : start + max(1, count)]
             start += max(1, count)

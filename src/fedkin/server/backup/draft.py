@@ -10,11 +10,16 @@ from msgspec.structs import replace
 
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.protocol.concurrency import gather_calls
-from fedkin.protocol.transfer import FIRST_MODEL_KEY, BackfillCursor, ExportCursor, UploadBatch
-from fedkin.protocol.upload_batches import PageSplitter
-from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.protocol.transfer import (
+    FIRST_MODEL_KEY,
+    BackfillCursor,
+    ExportCursor,
+    ExportDefinition,
+    UploadBatch,
+)
+from fedkin.protocol.upload_batches import PageSplitter, split_uploads
 from fedkin.server.backup.compaction import CompactionPolicy
-from fedkin.server.backup.directory import BackupDirectory
+from fedkin.server.backup.directory import BackupDirectory, retry_call
 from fedkin.server.backup.formats import (
     MAX_SEGMENT_BYTES,
     ClientPage,
@@ -29,11 +34,12 @@ from fedkin.server.backup.formats import (
 from fedkin.server.backup.predecessors import Conversion, find_predecessor
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.node import Node
-from fedkin.server.transfer.exporter import Exporter
+from fedkin.server.transfer.exporter import ROWS_PER_PAGE, Exporter
 
 MAX_CONCURRENT_SEGMENT_COUNT = 4
 _MAX_READ_BYTES = 2 * 2**20
 """Larger buffers would be mapped anew for each read, and then stay with the allocator of each thread."""
+_MAX_BACKLOG_PART_BYTES = 6 * MAX_SEGMENT_BYTES
 _MAX_INLINE_ROW_COUNT = 32
 _BYTES_PER_ROW = 4096
 """A block of this size takes about as long to encode as a row."""
@@ -43,7 +49,7 @@ Arguments = TypeVarTuple("Arguments")
 
 
 class Draft:
-    """A step changes `manifest` only once its objects are written, so the draft outlasts a failed one."""
+    """After any error, `manifest` can be ahead of the written objects, so the draft must be discarded."""
 
     manifest: Manifest
 
@@ -57,13 +63,13 @@ class Draft:
         self._catch_up_exporter = Exporter(node)
         self._name = name
         self._directory = directory
-        self._number = number
+        self.number = number
         self._slots = slots
 
     async def start_backup(self) -> None:
         definition = await self._exporter.get_definition(self._name, needs_all_rows=False)
         base, federation = definition.base, self._context.registry.get_runtime(self._name).federation
-        predecessor = await find_predecessor(self._directory, federation, self._number - 1) if base else None
+        predecessor = await find_predecessor(self._directory, federation, self.number - 1) if base else None
         if base and predecessor:
             upload_id, position = Conversion(predecessor).get_base_end()
             base = replace(
@@ -73,30 +79,37 @@ class Draft:
                 position=position,
             )
         self.manifest = Manifest(
-            definition_name=await self.write_value("definition", replace(definition, base=None)),
-            extension_count=len(definition.earlier_shapes),
+            definition_name="",
             started_at_s=self._context.state.cluster.clock_s,
+            checked_at_s=self._context.state.cluster.clock_s,
             predecessor=predecessor,
             after_upload_id=base.after_upload_id if base else 0,
             cursor=base.create_cursor() if base else ExportCursor(),
             backfill_cursor=BackfillCursor(base.upload_id, base.position) if base else None,
         )
+        await self._write_definition(definition)
 
-    async def write_value(self, kind: ObjectKind, value: object) -> str:
+    async def _write_definition(self, definition: ExportDefinition) -> None:
+        """No restore works without it, so it has a copy."""
+        manifest, definition = self.manifest, replace(definition, base=None)
+        manifest.definition_name = await self.write_value("definition", definition)
+        manifest.definition_copy_name = await self.write_value("copy", definition)
+        manifest.extension_count = len(definition.earlier_shapes)
+
+    async def write_value(self, kind: ObjectKind, value: object, nonce_prefix: str = "") -> str:
+        data = msgspec.msgpack.encode(value)
+        block = await compute_result(len(data) // _BYTES_PER_ROW, encode_block, data)
+
         async def iterate_buffers() -> AsyncIterator[list[bytes]]:
-            yield [
-                await compute_result(
-                    len(data := msgspec.msgpack.encode(value)) // _BYTES_PER_ROW, encode_block, data
-                )
-            ]
+            yield [block]
 
-        await self._directory.write_object(name := self._create_name(kind), iterate_buffers())
-        return name
+        async def write_object() -> str:
+            await self._directory.write_object(
+                name := self._create_name(kind, nonce_prefix), iterate_buffers()
+            )
+            return name
 
-    async def delete_unlisted_objects(self) -> None:
-        """Delete what a failed step has left."""
-        await self._directory.delete_objects(names := self.written_names - self.manifest.list_object_names())
-        self.written_names -= names
+        return await retry_call(write_object)
 
     def restart_clients(self) -> None:
         """Let the next pages have all clients, in place of the objects with superseded rows."""
@@ -105,16 +118,46 @@ class Draft:
         manifest.client_names, manifest.client_row_count = [], 0
         manifest.client_erasure_count = manifest.erasure_count
 
+    async def copy_backlog_part(self) -> bool:
+        """Return False, and copy nothing, if the remaining uploads are few enough for one page."""
+        manifest, runtime = self.manifest, self._context.registry.get_runtime(self._name)
+        size_bytes = runtime.schema.size_bytes
+        limit = min(ROWS_PER_PAGE, max(1, _MAX_BACKLOG_PART_BYTES // size_bytes))
+        if (
+            not manifest.summary
+            or runtime.federation.table.upload_count <= manifest.summary.upload_count + limit
+        ):
+            return False
+        after_id = max(manifest.cursor.upload_id, manifest.backlog_upload_id)
+        if (
+            len(uploads := await self._catch_up_exporter.list_uploads(self._name, after_id, limit + 1))
+            <= limit
+        ):
+            return False
+        batches = list(split_uploads(uploads[:limit], size_bytes, after_id, "new"))
+        manifest.backlog_segments += await self._write_batches(batches, [])
+        manifest.backlog_upload_id = uploads[limit - 1].upload_id
+        return True
+
+    def end_backlog(self) -> None:
+        """Call it before the pages that add the clients of those uploads."""
+        manifest = self.manifest
+        manifest.cursor = replace(
+            manifest.cursor, upload_id=max(manifest.cursor.upload_id, manifest.backlog_upload_id)
+        )
+        manifest.segments += manifest.backlog_segments
+        manifest.backlog_segments, manifest.backlog_upload_id = [], 0
+
     async def copy_page(self) -> list[bytes] | None:
         """If the page is complete, return its client rows, for the object of the manifest."""
         manifest = self.manifest
         cursor = replace(manifest.cursor, model_key=manifest.cursor.model_key or FIRST_MODEL_KEY)
         page = await self._exporter.read_page(self._name, cursor)
         self._exporter = self._catch_up_exporter  # Further pages must outpace the changes of the clients.
-        if page.rows.summary.extension_count > manifest.extension_count:
-            definition = await self._exporter.get_definition(self._name, needs_all_rows=False)
-            manifest.definition_name = await self.write_value("definition", replace(definition, base=None))
-            manifest.extension_count = len(definition.earlier_shapes)
+        if page.rows.summary.extension_count > manifest.extension_count or not manifest.definition_copy_name:
+            await self._write_definition(
+                await self._exporter.get_definition(self._name, needs_all_rows=False)
+            )
         rows, splitter = page.rows, PageSplitter(cursor.upload_id, required_ids=set(manifest.required_ids))
         batches = splitter.split_page(page)
         required = await self._write_batches([each for each in batches if each.kind == "required"], [])
@@ -188,20 +231,16 @@ class Draft:
             counts = len(content.uploads), segment.payload_count, len(content.models)
             if len(run) == 1 and (len(uploads), len(kept_ids), len(models)) == counts:
                 return [replace(segment, erasure_count=policy.erasure_count, checked_at_s=policy.clock_s)]
-            readers.append((segment, reader, kept_ids))
+            readers.append((reader, kept_ids))
             merged.uploads += uploads
             merged.models += models
 
         async def iterate_payloads() -> AsyncIterator[dict[int, memoryview]]:
-            for segment, reader, kept_ids in readers:
-                yield await reader.read_payloads(kept_ids)
-                if reader.damaged_uploads:
-                    raise ArchiveContentError(
-                        f"a payload in the object {segment.name} differs from its digest"
-                    )
+            for reader, kept_ids in readers:
+                yield await reader.read_intact_payloads(kept_ids)
 
         return (
-            [await self._write_segment(merged, iterate_payloads())] if merged.uploads or merged.models else []
+            [await self._write_segment(merged, iterate_payloads)] if merged.uploads or merged.models else []
         )
 
     async def _write_batches(self, batches: list[UploadBatch], models: list[bytes]) -> list[Segment]:
@@ -211,6 +250,7 @@ class Draft:
 
         async def iterate_payloads(group: list[UploadBatch]) -> AsyncIterator[dict[int, memoryview]]:
             for batch in group:
+                batch.payloads.clear()
                 upload_ids = [each.upload_id for each in batch.uploads if each.is_retained]
                 for start in range(0, len(upload_ids), read_count):
                     payloads = await self._exporter.read_synced_payloads(
@@ -223,12 +263,17 @@ class Draft:
             uploads = [upload for batch in group for upload in batch.uploads]
             content = SegmentContent(uploads, {}, models if group is groups[-1] else [])
             async with self._slots:
-                return await self._write_segment(content, iterate_payloads(group))
+                return await self._write_segment(content, lambda: iterate_payloads(group))
 
         groups = list(_group_batches(batches, size_bytes)) if batches or models else []
         return await gather_calls(map(write_group, groups), MAX_CONCURRENT_SEGMENT_COUNT - 1)
 
     async def _write_segment(
+        self, content: SegmentContent, iterate_payloads: Callable[[], AsyncIterator[dict[int, memoryview]]]
+    ) -> Segment:
+        return await retry_call(lambda: self._stream_segment(content, iterate_payloads()))
+
+    async def _stream_segment(
         self, content: SegmentContent, payload_groups: AsyncIterator[dict[int, memoryview]]
     ) -> Segment:
         name, sizes, segments = self._create_name("segment"), dict[int, int](), []
@@ -247,8 +292,8 @@ class Draft:
         await self._directory.write_object(name, iterate_buffers())
         return segments[0]
 
-    def _create_name(self, kind: ObjectKind) -> str:
-        self.written_names.add(name := create_object_name(self._number, kind))
+    def _create_name(self, kind: ObjectKind, nonce_prefix: str = "") -> str:
+        self.written_names.add(name := create_object_name(self.number, kind, nonce_prefix))
         return name
 
 
@@ -276,7 +321,7 @@ def _list_rewrites(
         *((required, run) for segment in required for run in policy.iterate_rewrites([segment])),
         *(
             (each, run)
-            for each in (manifest.backfill_segments, manifest.segments)
+            for each in (manifest.backlog_segments, manifest.backfill_segments, manifest.segments)
             for run in policy.iterate_rewrites(each)
         ),
     ]

@@ -1,6 +1,7 @@
 """The objects of a continuous backup. They hold the rows of an export, and are never overwritten.
 
     backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.definition    `ExportDefinition`
+    backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.copy          The same again
     backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.segment       See `Segment`
     backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.clients       `ClientPage`
     backups/NAME.ORIGIN_ID.CLAIM_INDEX/NUMBER.NONCE.manifest      `ClientPage` with a `Manifest`
@@ -41,7 +42,7 @@ _OBJECT_NAME_PATTERN = r"^[0-9]{12}\.[0-9a-f]{16}\.[a-z]+\Z"
 _DIGEST_BYTES = 32
 _MAX_BLOCK_BYTES = 2**30
 
-ObjectKind: TypeAlias = Literal["definition", "segment", "clients", "manifest"]
+ObjectKind: TypeAlias = Literal["definition", "copy", "segment", "clients", "manifest"]
 ObjectName: TypeAlias = Annotated[str, Meta(pattern=_OBJECT_NAME_PATTERN)]
 Size: TypeAlias = Annotated[int, Meta(ge=0, le=_MAX_BLOCK_BYTES)]
 T = TypeVar("T")
@@ -110,8 +111,19 @@ class Predecessor(Struct, frozen=True):
     """If both backups share a directory, the objects up to this number are the earlier one's."""
 
 
+class ScrubCursor(Struct, frozen=True):
+    """A pass that rereads the objects up to `last_number`, in the order of their names."""
+
+    started_at_s: float
+    last_number: Counter
+    checked_name: str = ""
+
+
 class Manifest(Struct, kw_only=True):
-    """A consistent copy of the federation at `summary.round_id`."""
+    """A consistent copy of the federation at `summary.round_id`.
+
+    Release 0.5.0 ignores the fields after `erasure_count`, and its writer deletes their objects.
+    """
 
     format_version: Literal[1] = 1
     definition_name: ObjectName
@@ -147,12 +159,29 @@ class Manifest(Struct, kw_only=True):
     erasures: dict[str, tuple[int, int]] = {}
     """By client_id, the last erased sequence and the first version that is not erased."""
     erasure_count: Counter = 0
+    definition_copy_name: ObjectName | None = None
+    backlog_segments: list[Segment] = []
+    """Uploads after `cursor`, which no client row knows yet. A restore skips them."""
+    backlog_upload_id: Counter = 0
+    """The last id that `backlog_segments` covers."""
+    checked_at_s: float = 0.0
+    """The ledger time at which the last complete scrub began, or at which the backup began."""
+    scrub: ScrubCursor | None = None
+
+    def list_definition_names(self) -> list[str]:
+        return list(filter(None, (self.definition_name, self.definition_copy_name)))
 
     def list_segments(self) -> list[Segment]:
         return [*self.required_segments, *self.backfill_segments, *self.segments]
 
+    def list_later_manifests(self, names: set[str]) -> list[str]:
+        """Return those of the listing `names` that `select_manifest` has skipped as damaged."""
+        number = get_object_number(self.client_names[-1])
+        return sorted(each for each in names if is_manifest(each) and get_object_number(each) > number)
+
     def list_object_names(self) -> set[str]:
-        return {self.definition_name, *self.client_names, *(each.name for each in self.list_segments())}
+        segment_names = (each.name for each in (*self.list_segments(), *self.backlog_segments))
+        return {*self.list_definition_names(), *self.client_names, *segment_names}
 
 
 class ClientPage(Struct, frozen=True):
@@ -169,12 +198,16 @@ class SegmentContent:
     """Sorted by position."""
 
 
-def create_object_name(number: int, kind: ObjectKind) -> str:
-    return f"{number:012d}.{secrets.token_hex(8)}.{kind}"
+def create_object_name(number: int, kind: ObjectKind, nonce_prefix: str = "") -> str:
+    return f"{number:012d}.{(nonce_prefix + secrets.token_hex(8))[:16]}.{kind}"
 
 
 def is_object_name(name: str) -> bool:
     return re.match(_OBJECT_NAME_PATTERN, name) is not None
+
+
+def is_manifest(name: str) -> bool:
+    return name.endswith(".manifest")
 
 
 def get_object_number(name: str) -> int:

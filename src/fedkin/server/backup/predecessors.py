@@ -9,13 +9,12 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
-import structlog
 from msgspec.structs import replace
 
 from fedkin.ledger.rules.backfill import convert_position, list_position_marks
 from fedkin.ledger.rules.imports import MODEL_DECODER
 from fedkin.ledger.state import Federation
-from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportBase, ExportedUpload
+from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportBase, ExportedUpload, get_backup_history_id
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError
 from fedkin.server.backup.formats import (
@@ -28,8 +27,6 @@ from fedkin.server.backup.formats import (
 )
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.transfer.backfill_importer import convert_models
-
-_logger = structlog.get_logger()
 
 
 def find_source_backup(federation: Federation) -> BackupId | None:
@@ -65,8 +62,9 @@ async def find_predecessor(
     for claim_index in reversed(await directory.list_claim_indexes()):
         sibling = directory.open_sibling(claim_index)
         if claim_index < directory.backup_id.claim_index and (manifest := await _find_manifest(sibling)):
-            is_source = manifest.history_id == lifecycle.imported.source_id
-            if is_source or sibling.backup_id == find_source_backup(federation):
+            source_id, source_backup_id = lifecycle.imported.source_id, find_source_backup(federation)
+            is_source = manifest.history_id in (source_id, get_backup_history_id(source_id))
+            if sibling.backup_id == source_backup_id if source_backup_id else is_source:
                 return Predecessor(claim_index, backfill.base, backfill.id_offset, lifecycle.import_position)
     return None
 
@@ -147,29 +145,47 @@ class BackfillSegment:
         payloads = await self._reader.read_payloads({each - offset for each in upload_ids})
         return {upload_id + offset: payload for upload_id, payload in payloads.items()}
 
+    def release_content(self) -> None:
+        self._reader.release_content()
+
     async def is_listed(self) -> bool:
         """Return False if its owner has replaced or deleted it."""
         manifest = await self._source.directory.find_latest_manifest(self._source.last_number)
         return manifest is not None and self.ranges.name in manifest.list_object_names()
 
 
-async def list_backfill_segments(directory: BackupDirectory, manifest: Manifest) -> list[BackfillSegment]:
-    """Return them in an order in which no row follows a later one, unless it is a repetition."""
-    return await _list_segments(_Source(directory), manifest)
+def open_required_segments(directory: BackupDirectory, manifest: Manifest) -> list[BackfillSegment]:
+    return [
+        BackfillSegment(each, _Source(directory), SegmentReader(directory, each))
+        for each in manifest.required_segments
+    ]
 
 
-async def _list_segments(source: _Source, manifest: Manifest) -> list[BackfillSegment]:
+async def list_backfill_segments(
+    directory: BackupDirectory, manifest: Manifest
+) -> tuple[list[BackfillSegment], list[str]]:
+    """Return them in an order in which no row follows a later one, unless it is a repetition.
+
+    The second result describes the rows that neither the backup nor a predecessor has.
+    """
+    gaps: list[str] = []
+    return await _list_segments(_Source(directory), manifest, gaps), gaps
+
+
+async def _list_segments(source: _Source, manifest: Manifest, gaps: list[str]) -> list[BackfillSegment]:
     def open_segment(segment: Segment) -> BackfillSegment:
         reader = SegmentReader(source.directory, segment)
         for conversion in source.conversions:
             segment = conversion.convert_ranges(segment)
         return BackfillSegment(segment, source, reader)
 
-    inherited = await _list_inherited_segments(source, manifest) if manifest.backfill_cursor else []
+    inherited = await _list_inherited_segments(source, manifest, gaps) if manifest.backfill_cursor else []
     return [*map(open_segment, manifest.backfill_segments), *inherited, *map(open_segment, manifest.segments)]
 
 
-async def _list_inherited_segments(source: _Source, manifest: Manifest) -> list[BackfillSegment]:
+async def _list_inherited_segments(
+    source: _Source, manifest: Manifest, gaps: list[str]
+) -> list[BackfillSegment]:
     if predecessor := manifest.predecessor:
         directory = source.directory.open_sibling(predecessor.claim_index)
         is_earlier = directory.backup_id < source.directory.backup_id or (
@@ -178,11 +194,20 @@ async def _list_inherited_segments(source: _Source, manifest: Manifest) -> list[
         )
         if is_earlier and (earlier := await _find_manifest(directory, predecessor.last_number)):
             conversions = Conversion(predecessor), *source.conversions
-            return await _list_segments(_Source(directory, predecessor.last_number, conversions), earlier)
+            if (
+                earlier.summary
+                and (count := predecessor.base.upload_count - earlier.summary.upload_count) > 0
+            ):
+                gaps.append(
+                    f"the backup is incomplete, and the previous one ends {count:,} uploads before it"
+                )
+            return await _list_segments(
+                _Source(directory, predecessor.last_number, conversions), earlier, gaps
+            )
         latest = await source.directory.find_latest_manifest(source.last_number)
         if not (latest and latest.backfill_cursor):
             raise MissingObjectError("the owner has completed the backup, and deleted its predecessor")
-    _logger.error("backup_incomplete", federation=source.directory.backup_id.federation)
+    gaps.append("the backup is incomplete, and no previous one has its old rows")
     return []
 
 

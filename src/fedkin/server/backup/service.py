@@ -1,27 +1,21 @@
-"""Shares the federations' backups and restores among the nodes. No sync waits for them."""
+"""The jobs that write, restore and delete the federations' backups. No sync waits for them."""
 
 import asyncio
-import functools
 import math
 import time
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
-from typing import NamedTuple
+from abc import abstractmethod
 
-import structlog
-import xxhash
-
-from fedkin.ledger.rules.validation import VALIDATION_ERRORS
+from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore, open_store
 from fedkin.object_store.store import OPERATION_TIMEOUT_S
-from fedkin.protocol.errors import FedkinError
-from fedkin.server.archive.backup_lag import get_backup_chain, get_backup_interval_s
+from fedkin.server.archive.backup_lag import get_backup_chain, get_backup_interval_s, get_change_key
 from fedkin.server.backup.draft import MAX_CONCURRENT_SEGMENT_COUNT
 from fedkin.server.backup.formats import BackupId
 from fedkin.server.backup.obsolete_backups import ObsoleteBackups
 from fedkin.server.backup.restorer import Restorer, find_restored_backup
 from fedkin.server.backup.writer import BackupWriter
 from fedkin.server.node import Node
+from fedkin.server.runtime.jobs import PROGRESS_TIMEOUT_S, Job, JobKey
 
 _MAX_POLL_INTERVAL_S = 1.0
 _LISTINGS_PER_INTERVAL = 4
@@ -30,173 +24,160 @@ _MAX_CONCURRENT_WRITER_COUNT = 64
 """A writer spends most of its time waiting for the next checkpoint."""
 _MAX_CONCURRENT_RESTORE_COUNT = 4
 """Separately for imports and for backfills, which take far longer."""
-_MAX_ERROR_LENGTH = 500
-
-_logger = structlog.get_logger()
-
-
-class _Job(NamedTuple):
-    """Without `backup_id`, it is the deletion of obsolete backups."""
-
-    backup_id: BackupId | None = None
-    is_restore: bool = False
-
-
-@dataclass
-class _Schedule:
-    run_step: Callable[[], Awaitable[bool]]
-    """It returns whether the next step is due at once."""
-    is_idle: Callable[[], bool] = lambda: False
-    due_time: float = 0.0
-    generation: int = 0
-    """Of the federation, when the jobs were last listed."""
-    is_running: bool = False
+_MAX_REPORTED_ERROR_COUNT = 4
+_RESTORE_KIND, _BACKUP_KIND, _DELETION_KIND = _KINDS = "restore", "backup", "backup_deletion"
 
 
 async def run_backups(node: Node) -> None:
     if node.config.archive:  # A store of its own, so that no revocation queues behind a segment.
-        await BackupService(node, open_store(node.config.archive)).run()
+        service = BackupService(node, open_store(node.config.archive))
+        poll_interval_s = min(node.config.archive_interval_s, _MAX_POLL_INTERVAL_S)
+        await node.context.jobs.run_jobs("backups", service.list_keys, service.create_job, poll_interval_s)
 
 
 class BackupService:
-    """Two nodes can run one job while their views of the peers differ. That wastes work, but is safe."""
+    """What the jobs of one node share."""
 
     def __init__(self, node: Node, store: ObjectStore) -> None:
-        self._node = node
-        self._context = node.context
-        self._store = store
-        self._interval_s = get_backup_interval_s(node.config)
-        self._poll_interval_s = min(node.config.archive_interval_s, _MAX_POLL_INTERVAL_S)
-        self._segment_slots = asyncio.Semaphore(MAX_CONCURRENT_SEGMENT_COUNT)
-        self._writer_slots = asyncio.Semaphore(_MAX_CONCURRENT_WRITER_COUNT)
-        self._restore_slots = [asyncio.Semaphore(_MAX_CONCURRENT_RESTORE_COUNT) for _ in range(2)]
-        self._assigned_jobs: set[_Job] = set()
-        self._schedules: dict[_Job, _Schedule] = {}
-        self._errors: dict[_Job, tuple[str, float]] = {}
+        self.node = node
+        self.store = store
+        self.interval_s = get_backup_interval_s(node.config)
+        self.segment_slots = asyncio.Semaphore(MAX_CONCURRENT_SEGMENT_COUNT)
+        self.writer_slots = asyncio.Semaphore(_MAX_CONCURRENT_WRITER_COUNT)
+        self.restore_slots = [asyncio.Semaphore(_MAX_CONCURRENT_RESTORE_COUNT) for _ in range(2)]
+        self.failure_times: dict[JobKey, float] = {}
+        self._keys: list[JobKey] = []
         self._listing_key: tuple[object, ...] = ()
 
-    async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                await asyncio.sleep(self._poll_interval_s)
-                self._update_schedules()
-                now = time.monotonic()
-                for job, schedule in self._schedules.items():
-                    if now >= schedule.due_time and not schedule.is_running and job in self._assigned_jobs:
-                        schedule.due_time = self._get_next_due_time(job, now)
-                        if not schedule.is_idle():
-                            schedule.is_running = True
-                            tasks.create_task(self._run_step(job, schedule))
-                # A retry that has run for longer is advancing.
-                errors = (
-                    text
-                    for text, failed_at in self._errors.values()
-                    if now < failed_at + 2 * OPERATION_TIMEOUT_S
-                )
-                self._node.archive.backup_error = next(errors, "")
+    def list_keys(self) -> list[JobKey]:
+        """Each poll calls it, so it also updates the node's status."""
+        state, archive = self.node.context.state, self.node.archive
+        archive.backup_error = self._describe_errors()
+        listing_key = archive.change_count, time.monotonic() * _LISTINGS_PER_INTERVAL // self.interval_s
+        if listing_key != self._listing_key:
+            archive.backup_lags.update_lags()
+            may_delete = bool(state.cluster.archive.archive_id and not state.cluster.archive.unchecked_start)
+            self._listing_key, self._keys = listing_key, [JobKey(_DELETION_KIND)] * may_delete
+            for name, federation in state.federations.items():
+                if chain := get_backup_chain(state, federation):
+                    backup_id = BackupId(name, chain.origin_id, chain.first_index)
+                    self._keys.append(JobKey(_BACKUP_KIND, name, backup_id))
+                if source_id := find_restored_backup(federation):
+                    self._keys.append(JobKey(_RESTORE_KIND, name, source_id))
+        return self._keys
 
-    def _update_schedules(self) -> None:
-        archive, node_indexes = self._node.archive, self._list_usable_nodes()
-        key = (
-            archive.change_count,
-            node_indexes,
-            time.monotonic() * _LISTINGS_PER_INTERVAL // self._interval_s,
+    def create_job(self, key: JobKey) -> Job:
+        job_types = {_RESTORE_KIND: _RestoreJob, _BACKUP_KIND: _BackupJob, _DELETION_KIND: _DeletionJob}
+        return job_types[key.kind](self, key)  # type: ignore[abstract]
+
+    def _describe_errors(self) -> str:
+        """Return a line for each, those of restores first. A retry that has run for long is advancing."""
+        errors, min_time = (
+            self.node.context.jobs.get_errors(*_KINDS),
+            time.monotonic() - 6 * OPERATION_TIMEOUT_S,
         )
-        if key == self._listing_key:
-            return
-        archive.backup_lags.update_lags()
-        self._listing_key, self._assigned_jobs = key, self._list_assigned_jobs(node_indexes)
-        for job in self._schedules.keys() - self._assigned_jobs:
-            if not self._schedules[job].is_running:
-                del self._schedules[job]
-                self._errors.pop(job, None)
-        for job in self._assigned_jobs:
-            if not (schedule := self._schedules.get(job)):
-                schedule = self._schedules[job] = self._create_schedule(job)
-            if schedule.generation != (generation := self._get_generation(job)):
-                schedule.due_time, schedule.generation = 0.0, generation
+        self.failure_times = {key: each for key, each in self.failure_times.items() if each > min_time}
+        keys = sorted(
+            errors.keys() & self.failure_times, key=lambda key: (_KINDS.index(key.kind), key.federation)
+        )
+        lines = (
+            f"{key.federation}: {errors[key]}".removeprefix(": ") for key in keys[:_MAX_REPORTED_ERROR_COUNT]
+        )
+        return "\n".join(" ".join(line.split()) for line in lines)
 
-    def _get_next_due_time(self, job: _Job, now: float) -> float:
-        """Each job has its own offset in the interval, so that the steps of many do not coincide."""
-        offset_s = hash(job) % 1024 / 1024 * self._interval_s
-        return offset_s + self._interval_s * (math.floor((now - offset_s) / self._interval_s) + 1)
 
-    async def _run_step(self, job: _Job, schedule: _Schedule) -> None:
+class _ArchiveJob(Job):
+    is_spread = True
+
+    def __init__(self, service: BackupService, key: JobKey) -> None:
+        self._service = service
+        self._context = service.node.context
+        self._key = key
+        self.retry_delay_s = service.interval_s / 4
+
+    @abstractmethod
+    async def _advance_job(self) -> bool:
+        """Return whether the next step is due at once."""
+
+    async def run_step(self) -> float:
         try:
-            if await schedule.run_step():
-                schedule.due_time = 0.0
-            self._errors.pop(job, None)
-        except (FedkinError, *VALIDATION_ERRORS) as error:
-            name = job.backup_id.federation if job.backup_id else None
-            schedule.due_time = time.monotonic() + (self._interval_s / 4 if job in self._errors else 0.0)
-            if job not in self._errors:
-                _logger.warning("backup_step_failed", federation=name, cause=str(error))
-            self._errors[job] = (
-                (f"{name}: {error}" if name else str(error))[:_MAX_ERROR_LENGTH],
-                time.monotonic(),
-            )
-        schedule.is_running = False
+            if await self._advance_job():
+                return 0.0
+        except Exception:
+            self._service.failure_times[self._key] = time.monotonic()
+            raise
+        # Each job has its own offset in the interval, so that the steps of many do not coincide.
+        interval_s = self._service.interval_s
+        return interval_s - math.fmod(
+            time.monotonic() + hash(self._key) % 1024 / 1024 * interval_s, interval_s
+        )
 
-    def _create_schedule(self, job: _Job) -> _Schedule:
-        if not job.backup_id:
-            return _Schedule(
-                functools.partial(self._delete_backups, ObsoleteBackups(self._context, self._store))
-            )
-        if job.is_restore:
-            return _Schedule(functools.partial(self._restore_backup, job.backup_id))
-        writer = BackupWriter(self._node, self._store, job.backup_id, self._segment_slots)
-        return _Schedule(functools.partial(self._extend_backup, writer), writer.is_idle)
+    def _find_federation(self) -> Federation | None:
+        return self._context.state.federations.get(self._key.federation)
 
-    async def _delete_backups(self, backups: ObsoleteBackups) -> bool:
-        await backups.delete_backups()
-        return False
 
-    async def _extend_backup(self, writer: BackupWriter) -> bool:
-        async with self._writer_slots:
-            return await writer.extend_backup()
+class _BackupJob(_ArchiveJob):
+    def __init__(self, service: BackupService, key: JobKey) -> None:
+        super().__init__(service, key)
+        assert isinstance(key.instance, BackupId)
+        self.progress_timeout_s = service.interval_s + PROGRESS_TIMEOUT_S
+        self._writer = BackupWriter(service.node, service.store, key.instance, service.segment_slots)
+        self._generation = 0
 
-    async def _restore_backup(self, backup_id: BackupId) -> bool:
-        federation = self._context.state.federations.get(backup_id.federation)
-        if federation and find_restored_backup(federation) == backup_id:
-            restorer = Restorer(self._node, self._store, backup_id, federation)
-            async with self._restore_slots[federation.lifecycle.phase == "importing"]:
-                await restorer.restore_backup(lambda: _Job(backup_id, is_restore=True) in self._assigned_jobs)
+    def get_progress(self) -> object:
+        if not (federation := self._find_federation()):
+            return None
+        # A suspension is backed up at once, since a restore in another cluster often follows it.
+        if federation.lifecycle.generation != self._generation:
+            self.due_time = 0.0
+        return federation.lifecycle.chain and federation.lifecycle.chain.backup
+
+    def is_pending(self) -> bool:
+        if not ((federation := self._find_federation()) and (chain := federation.lifecycle.chain)):
+            return False
+        return not (
+            (progress := chain.backup)
+            and progress.change_key == get_change_key(self._context.state, federation)
+            and progress.is_verified
+            and (progress.is_complete or federation.lifecycle.pending_backfill)
+        )
+
+    async def _advance_job(self) -> bool:
+        self._generation = each.lifecycle.generation if (each := self._find_federation()) else 0
+        if self._writer.is_idle():
+            return False
+        async with self._service.writer_slots:
+            return await self._writer.extend_backup()
+
+
+class _RestoreJob(_ArchiveJob):
+    progress_timeout_s = 3 * PROGRESS_TIMEOUT_S
+
+    def get_progress(self) -> object:
+        if not ((federation := self._find_federation()) and (backfill := federation.lifecycle.backfill)):
+            return None
+        return federation.lifecycle.history_key, len(federation.clients), backfill.changed_position
+
+    async def _advance_job(self) -> bool:
+        federation = self._find_federation()
+        if federation and (backup_id := find_restored_backup(federation)) and backup_id == self._key.instance:
+            restorer = Restorer(self._service.node, self._service.store, backup_id, federation)
+            async with self._service.restore_slots[federation.lifecycle.phase == "importing"]:
+                await restorer.restore_backup(lambda: self.has_turn)
         return True
 
-    def _get_generation(self, job: _Job) -> int:
-        """A suspension is backed up at once, since a restore in another cluster often follows it."""
-        federation = self._context.state.federations.get(job.backup_id.federation) if job.backup_id else None
-        return federation.lifecycle.generation if federation else 0
 
-    def _list_usable_nodes(self) -> tuple[int, ...]:
-        return tuple(
-            index
-            for index, status in self._context.peers.get_serving_nodes().items()
-            if status.has_quorum
-            and status.archive_id
-            and not (status.archive_error or status.has_history_gap)
-        )
+class _DeletionJob(_ArchiveJob):
+    progress_timeout_s = 600.0
+    """The ledger does not show its progress, so every node joins it in the end."""
 
-    def _list_assigned_jobs(self, node_indexes: tuple[int, ...]) -> set[_Job]:
-        """Rendezvous hashing moves only the jobs of a node that fails or returns."""
-        state, own_index = self._context.state, self._context.config.node_index
-        if own_index not in node_indexes:
-            return set()
-        jobs = (
-            [_Job()] if state.cluster.archive.archive_id and not state.cluster.archive.unchecked_start else []
-        )
-        for name, federation in state.federations.items():
-            if chain := get_backup_chain(state, federation):
-                jobs.append(_Job(BackupId(name, chain.origin_id, chain.first_index)))
-            if backup_id := find_restored_backup(federation):
-                jobs.append(_Job(backup_id, is_restore=True))
-        return {
-            job
-            for job in jobs
-            if choose_node(job.backup_id.federation if job.backup_id else "", node_indexes) == own_index
-        }
+    def __init__(self, service: BackupService, key: JobKey) -> None:
+        super().__init__(service, key)
+        self._backups = ObsoleteBackups(service.node, service.store, service.segment_slots)
 
+    def get_progress(self) -> object:
+        return None
 
-@functools.lru_cache(maxsize=8192)
-def choose_node(federation: str, node_indexes: tuple[int, ...]) -> int:
-    return max(node_indexes, key=lambda index: xxhash.xxh3_64_intdigest(f"{federation}/{index}".encode()))
+    async def _advance_job(self) -> bool:
+        await self._backups.delete_backups()
+        return False

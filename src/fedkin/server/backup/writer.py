@@ -1,9 +1,13 @@
 """Extends one federation's backup. The ledger confirms each manifest, so any node can take the work over."""
 
 import asyncio
+import dataclasses
 import time
+from contextlib import suppress
 
+import numpy as np
 import structlog
+from msgspec.structs import replace
 
 from fedkin.ledger.archive_state import Chain
 from fedkin.ledger.outcomes import Verdict
@@ -11,15 +15,17 @@ from fedkin.ledger.records import ManifestRecord
 from fedkin.ledger.rules import ages
 from fedkin.ledger.rules.retention import get_expiry_interval_s
 from fedkin.ledger.state import Federation
-from fedkin.object_store import ObjectStore
-from fedkin.protocol.archive import BackupProgress
+from fedkin.object_store import ObjectStore, ObjectStoreError
+from fedkin.protocol.archive import VERIFIED_NONCE_PREFIX, BackupProgress
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.archive.backup_lag import get_backup_chain, get_backup_interval_s, get_change_key
 from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.compaction import CompactionPolicy
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError
 from fedkin.server.backup.draft import Draft, list_rewrites
 from fedkin.server.backup.formats import BackupId, ClientPage, Manifest, get_object_number
+from fedkin.server.backup.scrub import is_scrub_due, scrub_objects
 from fedkin.server.node import Node
 from fedkin.server.state.phases import get_history_id
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
@@ -32,19 +38,24 @@ _CLIENTS_PER_OBJECT = 16
 _logger = structlog.get_logger()
 
 
+class _OvertakenError(Exception):
+    """Another node has extended the backup."""
+
+
 class BackupWriter:
+    """Each step starts from the manifest that the ledger has confirmed. A failed step leaves no draft."""
+
     def __init__(self, node: Node, store: ObjectStore, backup_id: BackupId, slots: asyncio.Semaphore) -> None:
         self._node = node
         self._context = node.context
         self._id = backup_id
         self._directory = BackupDirectory(store, backup_id)
         self._slots = slots
-        self._confirmed_name: str | None = None
-        self._confirmed_object_names: set[str] = set()
-        self._inherited_number = 0
-        """The objects up to this number belong to the predecessor of the confirmed manifest."""
-        self._draft: Draft | None = None
-        """The successor of the manifest `_confirmed_name`."""
+        self._interval_s = get_backup_interval_s(node.config)
+        self._cached_manifest: Manifest | None = None
+        """Set only after a step that has ended without an error."""
+        self._abandoned_names: set[str] = set()
+        """What failed steps have written for manifests that were never sent to the ledger."""
         self._needs_listing = True
         self._idle_key: tuple[object, ...] = ()
 
@@ -54,33 +65,45 @@ class BackupWriter:
 
     async def extend_backup(self) -> bool:
         """Write a manifest if there is anything to do. Return whether work remains. Raises `FedkinError`."""
-        self._idle_key, work_key = (), self._get_work_key()
+        self._idle_key, work_key, progress = (), self._get_work_key(), self._get_federation()[1].backup
+        manifest, self._cached_manifest = self._cached_manifest, None
+        name = progress.manifest_name if progress and not progress.is_damaged else ""
+        is_continued = manifest is not None and manifest.client_names[-1] == name
+        number = get_object_number(progress.manifest_name if progress else "") + 1
+        draft = Draft(self._node, self._id.federation, self._directory, number, self._slots)
         try:
-            draft = await self._load_draft()
-            federation, chain = self._get_federation()
-            is_current = chain.backup and chain.backup.change_key == get_change_key(
-                self._context.state, federation
-            )
-            has_all_models = (
-                self._node.archive.model_positions.get(federation.name, 0)
-                <= draft.manifest.cursor.model_position
-            )
-            if (
-                is_current
-                and has_all_models
-                and not draft.written_names
-                and not await self._has_maintenance(draft.manifest)
-            ):
-                self._idle_key = () if self._needs_listing else work_key
+            if not is_continued:
+                await self._check_identity()
+                await self._delete_abandoned_objects()
+                self._needs_listing = True
+                manifest = await self._directory.read_manifest(name) if name else None
+            if progress and manifest and not await self._has_work(manifest, progress):
+                if self._needs_listing:
+                    await self._delete_unlisted_objects(manifest, await self._verify_objects(manifest))
+                self._cached_manifest, self._idle_key = manifest, () if self._needs_listing else work_key
                 return False
-            await draft.delete_unlisted_objects()
+            if is_continued:
+                await self._check_identity()
+            if progress and manifest:
+                draft.manifest = manifest
+                if await self._copy_backlog(draft, frees_space_first=not is_continued):
+                    await self._commit_manifest(draft, [], progress, progress)
+                    return True
+            else:
+                await draft.start_backup()
             # First, since the clients of an earlier page can require a payload that has expired by now.
-            await self._run_maintenance(draft)
-            return await self._has_maintenance(await self._commit_changes(draft))
-        except ArchiveContentError as error:
-            _logger.error("backup_damaged", federation=self._id.federation, cause=str(error))
-            self._draft = None  # The next draft starts anew, and its manifest replaces all objects.
-            return True
+            await self._run_maintenance(draft, needs_all_clients=not (progress and progress.is_verified))
+            await self._commit_changes(draft, progress)
+            return await self._has_maintenance(draft.manifest)
+        except Exception as error:
+            self._abandoned_names |= draft.written_names
+            with suppress(ObjectStoreError):
+                await self._delete_abandoned_objects()
+            if isinstance(error, _OvertakenError):
+                return False
+            if not isinstance(error, ArchiveContentError):
+                raise
+            return await self._report_damage(progress, error)
 
     def _get_work_key(self) -> tuple[object, ...]:
         """It changes with everything that can cause work."""
@@ -96,47 +119,76 @@ class BackupWriter:
             state.cluster.clock_s // get_expiry_interval_s(federation.settings),
         )
 
-    async def _load_draft(self) -> Draft:
-        progress = self._get_federation()[1].backup
-        if (name := progress.manifest_name if progress else "") != self._confirmed_name:
-            self._draft, self._confirmed_name, self._confirmed_object_names = None, None, set()
-            try:
-                manifest = await self._directory.read_manifest(name) if name else None
-            except ArchiveContentError:
-                self._confirmed_name = name
-                raise
-            self._confirmed_name, self._needs_listing = name, True
-            if manifest:
-                self._continue_manifest(name, manifest)
-        if not self._draft:
-            await (draft := self._create_draft()).start_backup()
-            self._draft, self._confirmed_object_names = draft, set()
-        elif self._needs_listing and self._confirmed_object_names:
-            await self._compare_listing()
-        return self._draft
-
-    def _create_draft(self) -> Draft:
-        number = get_object_number(self._confirmed_name or "") + 1
-        return Draft(self._node, self._id.federation, self._directory, number, self._slots)
-
-    def _continue_manifest(self, name: str, manifest: Manifest) -> None:
-        self._confirmed_name, self._confirmed_object_names = name, manifest.list_object_names()
-        inherited_number = manifest.predecessor.last_number if manifest.predecessor else 0
-        self._needs_listing |= inherited_number != self._inherited_number
-        self._draft, self._inherited_number = self._create_draft(), inherited_number
-        self._draft.manifest = manifest
-
-    async def _compare_listing(self) -> None:
-        """Delete what killed writers have left. An object with a later number may be a running writer's."""
-        names, number = await self._directory.list_names(), get_object_number(self._confirmed_name or "")
-        if missing_names := self._confirmed_object_names - names:
-            raise MissingObjectError(f"the object {min(missing_names)} is missing")
-        unlisted_names = names - self._confirmed_object_names
-        await self._directory.delete_objects(
-            each for each in unlisted_names if self._inherited_number < get_object_number(each) <= number
+    async def _has_work(self, manifest: Manifest, progress: BackupProgress) -> bool:
+        state, federation = self._context.state, self._get_federation()[0]
+        return (
+            progress.change_key != get_change_key(state, federation)
+            or not progress.is_verified
+            or self._node.archive.model_positions.get(federation.name, 0) > manifest.cursor.model_position
+            or is_scrub_due(manifest, state.cluster.clock_s)
+            or await self._has_maintenance(manifest)
         )
-        await self._directory.remove_partial_objects()
-        self._needs_listing = any(get_object_number(each) > number for each in unlisted_names)
+
+    async def _report_damage(self, progress: BackupProgress | None, error: ArchiveContentError) -> bool:
+        """Make the status show the damage, and the next step start a backup that replaces all objects."""
+        await self._context.ledger.wait_until_current()
+        if progress != self._get_federation()[1].backup:  # Another node has replaced the object.
+            return False
+        if not progress or progress.is_damaged:
+            raise error
+        with suppress(_OvertakenError):
+            await self._confirm_progress(progress, replace(progress, change_key=(), is_complete=False))
+            _logger.error("backup_damaged", federation=self._id.federation, cause=str(error))
+        return True
+
+    async def _check_identity(self) -> None:
+        await self._directory.check_identity(self._context.state.cluster.archive.archive_id)
+
+    async def _verify_objects(self, manifest: Manifest) -> set[str]:
+        """Raise unless the cluster's archive has every object of `manifest`. Return the listing."""
+        await self._check_identity()
+        names = await self._directory.list_names()
+        await self._directory.check_objects(sorted(manifest.list_object_names() - names))
+        return names
+
+    async def _delete_abandoned_objects(self) -> None:
+        await self._directory.delete_objects(self._abandoned_names)
+        self._abandoned_names = set()
+
+    async def _delete_unlisted_objects(self, confirmed: Manifest, names: set[str]) -> None:
+        await self._directory.delete_unlisted_objects(confirmed, names)
+        if self._needs_listing:
+            await self._directory.remove_partial_objects()
+        number = get_object_number(confirmed.client_names[-1])
+        self._needs_listing = any(get_object_number(each) > number for each in names)
+
+    async def _copy_backlog(self, draft: Draft, *, frees_space_first: bool) -> bool:
+        """Return True if the draft is to be committed as it is, without the clients of the new uploads."""
+        manifest, deadline = draft.manifest, time.monotonic() + self._interval_s
+        if frees_space_first and await self._free_expired_payloads(draft):  # The archive may be full.
+            return True
+        while await draft.copy_backlog_part():
+            if time.monotonic() > deadline and manifest.backlog_segments:
+                await self._free_expired_payloads(draft)
+                return True
+        draft.end_backlog()
+        return False
+
+    async def _free_expired_payloads(self, draft: Draft) -> bool:
+        """Keep those that the draft's present client rows require. Return whether an object was replaced."""
+        manifest, policy = draft.manifest, self._create_policy(draft.manifest)
+        if not await list_rewrites(manifest, policy := dataclasses.replace(policy, merges_segments=False)):
+            return False
+        clients, names = await read_client_rows(self._directory, manifest), manifest.list_object_names()
+        if clients.damage:
+            return False
+        pinned_ids = np.union1d(
+            np.frombuffer(policy.retention.pinned_upload_ids, np.int64), clients.pinned_ids
+        )
+        retention = replace(policy.retention, pinned_upload_ids=pinned_ids.tobytes())
+        deadline = time.monotonic() + self._interval_s / 2
+        await draft.compact_segments(dataclasses.replace(policy, retention=retention), deadline)
+        return manifest.list_object_names() != names
 
     async def _has_maintenance(self, manifest: Manifest) -> bool:
         return bool(
@@ -145,9 +197,14 @@ class BackupWriter:
             or await list_rewrites(manifest, self._create_policy(manifest))
         )
 
-    async def _run_maintenance(self, draft: Draft) -> None:
+    async def _run_maintenance(self, draft: Draft, *, needs_all_clients: bool) -> None:
         manifest, federation = draft.manifest, self._get_federation()[0]
-        deadline = time.monotonic() + get_backup_interval_s(self._context.config) / 2
+        if is_scrub_due(manifest, clock_s := self._context.state.cluster.clock_s):
+            async with self._slots:
+                await scrub_objects(
+                    self._directory, manifest, clock_s, time.monotonic() + self._interval_s / 4
+                )
+        deadline = time.monotonic() + self._interval_s / 2
         await draft.compact_segments(self._create_policy(manifest), deadline)
         while manifest.backfill_cursor and not federation.lifecycle.pending_backfill:
             await draft.copy_backfill_page(manifest.backfill_cursor)
@@ -157,22 +214,27 @@ class BackupWriter:
             len(federation.clients),
             len(manifest.client_names) - _MIN_CLIENT_OBJECT_COUNT,
         )
-        if manifest.client_erasure_count != manifest.erasure_count or (
-            object_count > 0
-            and (
-                manifest.client_row_count > _MAX_ROWS_PER_CLIENT * client_count
-                or object_count * _CLIENTS_PER_OBJECT > client_count
+        if (
+            needs_all_clients
+            or manifest.client_erasure_count != manifest.erasure_count
+            or (
+                object_count > 0
+                and (
+                    manifest.client_row_count > _MAX_ROWS_PER_CLIENT * client_count
+                    or object_count * _CLIENTS_PER_OBJECT > client_count
+                )
             )
         ):
             draft.restart_clients()
-            self._needs_listing = True
 
-    async def _commit_changes(self, draft: Draft) -> Manifest:
-        context, name, manifest, client_rows = self._context, self._id.federation, draft.manifest, None
+    async def _commit_changes(self, draft: Draft, previous: BackupProgress | None) -> None:
+        context, manifest, client_rows = self._context, draft.manifest, None
         while client_rows is None:
             change_key, time_s = get_change_key(context.state, self._get_federation()[0]), time.time()
             upload_horizon = self._get_federation()[0].retention.upload_horizon
             client_rows = await draft.copy_page()
+            if self._get_federation()[1].backup != previous:
+                raise _OvertakenError
         cluster, federation = context.state.cluster, self._get_federation()[0]
         manifest.history_id = get_history_id(context.config.cluster_id, context.state, federation)
         manifest.upload_ages = ages.list_upload_ages(cluster, federation)
@@ -181,36 +243,50 @@ class BackupWriter:
             upload_horizon,
             federation.retention.history_horizon,
         )
-        # A former owner cannot archive an erasure or a shorter retention, so it deletes nothing by them.
-        if await self._node.archive.wait_until_archived(name, COMPLETION_TIMEOUT_S) != "archived":
-            raise UnavailableError(f"a change of federation {name!r} is not archived yet")
-        manifest_name = await draft.write_value("manifest", ClientPage(client_rows, manifest))
         progress = BackupProgress(
-            manifest_name,
+            "",
             time_s,
             change_key,
             manifest.backfill_cursor is None,
             manifest.cursor.upload_id,
             manifest.cursor.model_position,
             manifest.started_at_s,
+            manifest.checked_at_s if cluster.level >= 2 else 0.0,
         )
-        record = ManifestRecord(
-            name, self._id.origin_id, self._id.claim_index, self._confirmed_name or "", progress
-        )
-        earlier_names = self._confirmed_object_names | draft.written_names
-        self._needs_listing |= not self._confirmed_object_names
-        self._draft = self._confirmed_name = None  # The outcome can be unknown.
-        if (await context.ledger.commit(record)).verdict not in (Verdict.APPLIED, Verdict.DUPLICATE):
-            raise UnavailableError(f"another node has extended the backup of federation {name!r}")
+        await self._commit_manifest(draft, client_rows, previous, progress)
+
+    async def _commit_manifest(
+        self,
+        draft: Draft,
+        client_rows: list[bytes],
+        previous: BackupProgress | None,
+        progress: BackupProgress,
+    ) -> None:
+        name, manifest = self._id.federation, draft.manifest
+        # A former owner cannot archive an erasure or a shorter retention, so it deletes nothing by them.
+        if await self._node.archive.wait_until_archived(name, COMPLETION_TIMEOUT_S) != "archived":
+            raise UnavailableError(f"a change of federation {name!r} is not archived yet")
+        nonce_prefix = VERIFIED_NONCE_PREFIX if progress is not previous or progress.is_verified else ""
+        manifest_name = await draft.write_value("manifest", ClientPage(client_rows, manifest), nonce_prefix)
         manifest.client_names.append(manifest_name)
-        self._continue_manifest(manifest_name, manifest)
-        needs_listing, self._needs_listing = self._needs_listing, True
-        if needs_listing:
-            await self._compare_listing()
-        else:
-            await self._directory.delete_objects(earlier_names - self._confirmed_object_names)
-            self._needs_listing = False
-        return manifest
+        try:
+            names = await self._verify_objects(manifest)
+        except MissingObjectError:  # An object of this draft needs only another attempt.
+            await self._directory.check_objects(
+                sorted(
+                    manifest.list_object_names() - draft.written_names - await self._directory.list_names()
+                )
+            )
+            raise ObjectStoreError(f"the archive has lost a new object of federation {name!r}") from None
+        draft.written_names.clear()  # The outcome can be unknown, so only a later listing may delete them.
+        await self._confirm_progress(previous, replace(progress, manifest_name=manifest_name))
+        await self._delete_unlisted_objects(manifest, names)
+        self._cached_manifest = manifest
+
+    async def _confirm_progress(self, previous: BackupProgress | None, progress: BackupProgress) -> None:
+        record = ManifestRecord(*self._id, previous.manifest_name if previous else "", progress)
+        if (await self._context.ledger.commit(record)).verdict not in (Verdict.APPLIED, Verdict.DUPLICATE):
+            raise _OvertakenError
 
     def _create_policy(self, manifest: Manifest) -> CompactionPolicy:
         cluster, federation = self._context.state.cluster, self._get_federation()[0]

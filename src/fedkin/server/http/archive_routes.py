@@ -2,9 +2,10 @@
 
 import structlog
 
+from fedkin.object_store import open_store
 from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import ConflictError
-from fedkin.server.backup.restorer import start_restore
+from fedkin.server.backup.restore_start import RestoreStarter
 from fedkin.server.http.admin_routes import FEDERATION_PATH, MAX_CREDENTIALS_BYTES
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import route
@@ -17,9 +18,9 @@ _logger = structlog.get_logger()
 
 class ArchiveRoutes:
     def __init__(self, node: Node) -> None:
-        self._node = node
         self._archive = node.archive
         self._take_over = TakeOverService(node)
+        self._restores = RestoreStarter(node, open_store(url)) if (url := node.config.archive) else None
 
     @route("GET", FEDERATION_PATH + "/take-over", "operator", TakeOverPlan, query=("is_rehearsal",))
     async def get_take_over_plan(self, request: Request) -> Response:
@@ -43,22 +44,27 @@ class ArchiveRoutes:
         FEDERATION_PATH + "/archive-restore",
         "admin",
         None,
-        query=("replaces", "origin_id", "previous"),
+        query=("replaces", "origin_id", "previous", "accepts_missing", "wait_s"),
     )
     async def start_archive_restore(self, request: Request) -> Response:
-        """Let the nodes import a federation from its continuous backup. It is suspended once it can serve."""
-        if not (archiver := self._archive.archiver):
+        """Let the nodes import a federation from its continuous backup. It is suspended once it can serve.
+
+        A replacement first reads the whole backup. If that outlasts `wait_s`, the status is 202 and nothing
+        has changed: repeat the request.
+        """
+        if not self._restores:
             raise ConflictError("this cluster has no archive: name it with 'fedkin cluster archive set'")
         origin_id, replaced_id = (request.parameters.get(key, "") for key in ("origin_id", "replaces"))
-        await start_restore(
-            self._node,
-            archiver.objects.store,
+        is_started = await self._restores.start_restore(
             request.get_name("federation"),
             origin_id,
             replaced_id,
             request.get_integer("previous"),
+            Precondition(request.is_abandoned),
+            accepts_missing=bool(request.get_integer("accepts_missing", maximum=1)),
+            timeout_s=request.get_integer("wait_s", maximum=3600) or None,
         )
-        return Response(b"", status=204)
+        return Response(b"", status=204 if is_started else 202)
 
     @route("POST", "/v1/cluster/archive/skip-check", "admin", None)
     async def skip_archive_check(self, request: Request) -> Response:

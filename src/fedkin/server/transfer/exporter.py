@@ -162,6 +162,20 @@ class Exporter:
             descriptions[len(required) :], rows, payload_size_bytes, descriptions[: len(required)]
         )
 
+    async def list_uploads(self, name: str, after_upload_id: int, limit: int) -> list[ExportedUpload]:
+        """Return the uploads of a page, without its other rows."""
+        federation, replica = await self._read_federation(name), self._context.replica
+        last_id = (cluster := self._context.state.cluster).last_upload_id
+        await self._sync_history()
+        uploads = await asyncio.to_thread(
+            replica.database.history.list_uploads, name, after_upload_id, last_id, limit
+        )
+        expiry_ages_s = await self._read_expiry_ages(federation, uploads)
+        runtime = self._context.registry.get_runtime(name)
+        if replica.state.cluster is not cluster or runtime.federation is not federation:
+            raise UnavailableError("this node's state was replaced while it read the page")
+        return [self._describe_upload(each, expiry_ages_s.get(each.upload_id, 0)) for each in uploads]
+
     async def read_backfill_page(self, name: str, cursor: BackfillCursor) -> BackfillPage:
         federation, replica = await self._read_federation(name), self._context.replica
         _check_no_backfill(federation)

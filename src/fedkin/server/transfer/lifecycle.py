@@ -97,7 +97,8 @@ class LifecycleService:
         for start in range(0, len(clients := federation.clients_by_index), _CLIENTS_PER_STEP):
             gaps += filter(None, map(_describe_restore_gap, clients[start : start + _CLIENTS_PER_STEP]))
             await asyncio.sleep(0)
-        return RestoreReport(*restore_point, gaps)
+        progress = federation.lifecycle.imported
+        return RestoreReport(*restore_point, gaps, progress.omissions if progress else [])
 
 
 def _complete_record(record: PhaseRecord, federation: Federation) -> PhaseRecord:

@@ -140,7 +140,10 @@ class TakeOverService:
                 plan = await self._add_owner(federation, findings._replace(plan=plan), is_rehearsal)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
             return _Findings(TakeOverPlan("unreachable", str(error)))
-        return findings._replace(plan=plan)
+        lifecycle = federation.lifecycle  # Only the suspension that ends the import needs the statement.
+        omissions = lifecycle.imported.omissions if lifecycle.imported and lifecycle.generation == 1 else []
+        text = next((each.description for each in omissions if each.is_required), "")
+        return findings._replace(plan=replace(plan, required_omission=text))
 
     async def _add_owner(
         self, federation: Federation, findings: _Findings, is_rehearsal: bool

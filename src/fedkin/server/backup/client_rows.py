@@ -1,0 +1,84 @@
+"""Reads the latest row of each client from the client pages of a backup."""
+
+import asyncio
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.ledger.rules.export_checks import list_required_ids
+from fedkin.ledger.rules.imports import CLIENT_DECODER
+from fedkin.ledger.state import ClientRow, Model
+from fedkin.protocol.concurrency import gather_calls
+from fedkin.protocol.messages import Receipt
+from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.backup.directory import BackupDirectory
+from fedkin.server.backup.formats import ClientPage, Manifest
+
+CONCURRENT_READER_COUNT = 16
+_ROWS_PER_STEP = 4096
+
+
+@dataclass
+class ClientRows:
+    rows: dict[int, bytes]
+    """By client index."""
+    required_ids: NDArray[np.int64]
+    """See `list_required_ids`."""
+    pinned_ids: NDArray[np.int64]
+    """Those, and the latest uploads that a rollback has replaced."""
+    counters: dict[str, tuple[int, int]]
+    """By client_id, its highest sequence and its version."""
+    damage: str
+    """Why a row may be outdated or absent. It is empty if later pages supersede every damaged one."""
+
+    def knows_upload(self, receipt: Receipt) -> bool:
+        """Otherwise the client's row is outdated, and a retry of the upload would be applied again."""
+        return receipt.sequence <= self.counters.get(receipt.client_id, (0, 0))[0]
+
+    def knows_model(self, model: Model) -> bool:
+        return model.version <= self.counters.get(model.client_id, (0, 0))[1]
+
+
+async def read_client_rows(directory: BackupDirectory, manifest: Manifest) -> ClientRows:
+    latest: dict[int, tuple[int, bytes]] = {}
+    errors: dict[int, str] = {}
+
+    async def read_page(page_index: int, name: str) -> None:
+        try:
+            rows = (await directory.read_value(name, ClientPage)).clients
+        except ArchiveContentError as error:
+            errors[page_index] = str(error)
+            return
+        indexes = await asyncio.to_thread(lambda: [CLIENT_DECODER.decode(row).index for row in rows])
+        for index, row in zip(indexes, rows, strict=True):
+            latest[index] = max(latest.get(index, (-1, b"")), (page_index, row))
+
+    await gather_calls(
+        (read_page(*each) for each in enumerate(manifest.client_names)), CONCURRENT_READER_COUNT
+    )
+    damage, client_count = "", manifest.summary.client_count if manifest.summary else 0
+    if errors and any(latest.get(index, (-1,))[0] < max(errors) for index in range(client_count)):
+        damage = errors[max(errors)]
+    elif len(latest) < client_count:
+        damage = f"it has {len(latest)} clients, expected {client_count}"
+    rows = {index: latest[index][1] for index in sorted(latest)}
+    return ClientRows(rows, *await asyncio.to_thread(_inspect_rows, list(rows.values())), damage)
+
+
+def _inspect_rows(
+    rows: list[bytes],
+) -> tuple[NDArray[np.int64], NDArray[np.int64], dict[str, tuple[int, int]]]:
+    required_ids, replaced_ids, counters = [np.empty(0, np.int64)], list[int](), {}
+    for start in range(0, len(rows), _ROWS_PER_STEP):
+        clients = list(map(CLIENT_DECODER.decode, rows[start : start + _ROWS_PER_STEP]))
+        required_ids.append(list_required_ids(clients))
+        replaced_ids += [each.replaced_upload_id for each in clients if _has_replaced_upload(each)]
+        counters.update({each.client_id: (each.highest_sequence, each.version) for each in clients})
+    distinct_ids = np.unique(np.concatenate(required_ids))
+    return distinct_ids, np.union1d(distinct_ids, np.array(replaced_ids, np.int64)), counters
+
+
+def _has_replaced_upload(client: ClientRow) -> bool:
+    sequence = client.upload.sequence if client.upload else 0
+    return bool(client.replaced_upload_id) and sequence < client.highest_sequence

@@ -1,0 +1,170 @@
+"""Chooses the backup to restore, and creates its import. Nothing is deleted for an unchecked backup."""
+
+import asyncio
+import time
+
+from msgspec.structs import replace
+
+from fedkin.ledger.rules.backfill import MAX_RESERVED_ID_COUNT
+from fedkin.ledger.state import Federation
+from fedkin.object_store import ObjectStore
+from fedkin.protocol.archive import MAX_BACKUP_LAG_S
+from fedkin.protocol.errors import ConflictError, NotFoundError
+from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportSummary, Omission
+from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, list_backups
+from fedkin.server.backup.formats import BackupId, Manifest, get_object_number
+from fedkin.server.backup.restore_source import find_omissions
+from fedkin.server.node import Node
+from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.state.phases import get_history_id
+from fedkin.server.transfer.importer import Importer
+
+_MAX_CHECK_AGE_S = 30.0
+_MAX_LISTED_OMISSION_COUNT = 5
+
+
+class RestoreStarter:
+    def __init__(self, node: Node, store: ObjectStore) -> None:
+        self._node = node
+        self._context = node.context
+        self._store = store
+        self._checks: dict[BackupId, asyncio.Task[tuple[list[Omission], float]]] = {}
+        """A check outlasts its request, so that the repetition can use it."""
+
+    async def start_restore(
+        self,
+        name: str,
+        origin_id: str,
+        replaced_history_id: str,
+        skipped_count: int,
+        precondition: Precondition,
+        *,
+        accepts_missing: bool,
+        timeout_s: float | None,
+    ) -> bool:
+        """Create the import of the latest backup but `skipped_count`. A `Restorer` then feeds it.
+
+        Return False, and change nothing, if the check of the backup still runs after `timeout_s`.
+        """
+        directory, manifest = await self._find_backup(name, origin_id, skipped_count)
+        definition, backup_id = await directory.read_definition(manifest), directory.backup_id
+        source_id = definition.source_id + ARCHIVE_SOURCE_MARKER + backup_id.format_name().removeprefix(name)
+        await self._node.admin.wait_until_current()
+        state = self._context.state
+        if old := state.federations.get(name):
+            if get_history_id(self._context.config.cluster_id, state, old) != replaced_history_id:
+                _check_same_import(old, source_id, manifest)
+                return True
+            if not accepts_missing:
+                self._check_current(old, backup_id, manifest)
+        if manifest.cursor.upload_id - manifest.after_upload_id > MAX_RESERVED_ID_COUNT:
+            raise ConflictError(f"the upload ids of the backup span over {MAX_RESERVED_ID_COUNT}")
+        # Before level 2 the ledger cannot record an omission, so `resume` could not refuse it.
+        if (old or state.cluster.level < 2) and not accepts_missing:
+            if (omissions := await self._wait_for_check(directory, timeout_s)) is None:
+                return False
+            if omissions:
+                texts = "; ".join(each.description for each in omissions[:_MAX_LISTED_OMISSION_COUNT])
+                raise _create_refusal(name, f"its backup is damaged or incomplete, and lacks: {texts}")
+            if old := self._context.state.federations.get(name):
+                self._check_current(old, backup_id, await directory.find_latest_manifest() or manifest)
+        definition = replace(definition, name=name, source_id=source_id, base=None)
+        await Importer(self._node).start_import(definition, replaced_history_id, precondition)
+        return True
+
+    async def _find_backup(
+        self, name: str, origin_id: str, skipped_count: int
+    ) -> tuple[BackupDirectory, Manifest]:
+        backup_ids = [
+            each
+            for each in await list_backups(self._store)
+            if each.federation == name and origin_id in ("", each.origin_id)
+        ]
+        if len(origin_ids := sorted({each.origin_id for each in backup_ids})) > 1:
+            raise ConflictError(
+                f"the archive has several federations {name!r}: pass --origin with one of "
+                f"{', '.join(origin_ids)}"
+            )
+        backup_count = 0
+        for directory in (BackupDirectory(self._store, each) for each in reversed(backup_ids)):
+            try:
+                manifest = await directory.find_latest_manifest()
+            except ArchiveContentError as error:
+                if isinstance(error, MissingObjectError):
+                    raise
+                if (backup_count := backup_count + 1) > skipped_count:
+                    raise ConflictError(f"{error}: pass --previous to restore an earlier backup") from error
+                continue
+            if manifest and (backup_count := backup_count + 1) > skipped_count:
+                return directory, manifest
+        if backup_count:
+            raise NotFoundError(
+                f"the archive {self._store.url} has {backup_count - 1} previous backups of federation "
+                f"{name!r}, expected at least {skipped_count}"
+            )
+        raise NotFoundError(f"the archive {self._store.url} has no backup of federation {name!r}")
+
+    def _check_current(self, federation: Federation, backup_id: BackupId, manifest: Manifest) -> None:
+        """Raise if the deletion of `federation` would lose more than the loss of the site may."""
+        name, chain = federation.name, federation.lifecycle.chain
+        if (lag_s := self._node.archive.backup_lags.update_lags().get(name, 0.0)) > MAX_BACKUP_LAG_S:
+            raise _create_refusal(name, f"its backup lacks the last {lag_s:.0f} s")
+        if not (chain and (progress := chain.backup)):
+            return
+        if progress.is_damaged or not progress.is_verified:
+            raise _create_refusal(name, "its backup is damaged or unchecked, and the nodes are rewriting it")
+        # The owner can confirm one more manifest while this request runs.
+        is_behind = get_object_number(manifest.client_names[-1]) < get_object_number(progress.manifest_name)
+        is_old = time.time() - progress.time_s > MAX_BACKUP_LAG_S
+        if backup_id.claim_index == chain.first_index and is_behind and is_old:
+            raise _create_refusal(name, f"its backup lacks the manifest {progress.manifest_name}")
+
+    async def _wait_for_check(
+        self, directory: BackupDirectory, timeout_s: float | None
+    ) -> list[Omission] | None:
+        async def check_backup() -> tuple[list[Omission], float]:
+            return await find_omissions(directory), time.monotonic()
+
+        backup_id = directory.backup_id
+        if backup_id not in self._checks:
+            self._checks[backup_id] = asyncio.create_task(check_backup())
+        await asyncio.wait([check := self._checks[backup_id]], timeout=timeout_s)
+        if not check.done():
+            return None
+        if self._checks.get(backup_id) is check:
+            del self._checks[backup_id]
+        omissions, ended_at = check.result()
+        if time.monotonic() > ended_at + _MAX_CHECK_AGE_S:
+            return await self._wait_for_check(directory, timeout_s)
+        return omissions
+
+
+def _create_refusal(name: str, cause: str) -> ConflictError:
+    return ConflictError(
+        f"federation {name!r} was not restored, because {cause}. To restore it anyway, pass --accept-missing"
+    )
+
+
+def _check_same_import(federation: Federation, source_id: str, manifest: Manifest) -> None:
+    """Raise `ConflictError` unless `federation` is an import of `manifest` that has never served."""
+    lifecycle, name = federation.lifecycle, federation.name
+    if not (lifecycle.imported and lifecycle.imported.source_id == source_id and lifecycle.generation <= 1):
+        raise ConflictError(
+            f"federation {name!r} already exists in this cluster: pass --replace to delete it"
+        )
+    if lifecycle.phase != "importing" and _get_content_key(lifecycle.imported.summary) != _get_content_key(
+        manifest.summary
+    ):
+        raise ConflictError(
+            f"federation {name!r} was restored here before, and its backup has changed since: pass --replace"
+        )
+
+
+def _get_content_key(summary: ExportSummary | None) -> object:
+    return summary and (
+        summary.upload_count,
+        summary.credential_time_ms,
+        summary.settings,
+        summary.rollback_log,
+    )

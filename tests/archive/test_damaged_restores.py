@@ -1,0 +1,142 @@
+"""A restore checks before it deletes, says what it leaves out, and leads to no deletion of the only copy."""
+
+import shutil
+
+import pytest
+
+from fedkin.cluster.local.node_process import wait_until
+from tests.archive.backup_checks import (
+    Fleet,
+    create_cluster,
+    flip_bit,
+    restore_archive,
+    restore_rehearsal,
+    set_faults,
+)
+from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request
+from tests.archive.test_continuous_backup import list_objects, wait_for_backfill, wait_for_backup
+from tests.archive.test_successive_backups import count_backups
+from tests.transfer.commands import resume_federation, run_command, suspend_federation
+
+
+def sync_in_steps(cluster, fleet, *groups):
+    for client_ids in groups:
+        wait_for_backup(cluster)
+        fleet.sync_clients(cluster, client_ids)
+    wait_for_backup(cluster)
+
+
+def flip_payload_bit(archive, fleet, client_id, sequence):
+    payload = fleet.create_body(client_id, sequence)[-16:]
+    (path,) = (each for each in list_objects(archive, "segment") if payload in each.read_bytes())
+    flip_bit(path, path.read_bytes().index(payload))
+
+
+def has_logged(cluster, event):
+    return event in cluster.get_log_path(0).read_text()
+
+
+@pytest.mark.parametrize("kind", ["manifest", "definition"])
+def test_damage_in_a_superseded_or_copied_object_loses_nothing(tmp_path, kind):
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        sync_in_steps(cluster, fleet := Fleet.create(cluster), "abc", "abc")
+        flip_bit(list_objects(archive, kind)[0])
+        restore_archive(cluster, "--replace")
+        resume_federation(cluster, "chain")
+        fleet.check_rows(cluster)
+
+
+@pytest.mark.parametrize("damage", ["latest payload", "old payload", "last manifest", "last rows"])
+def test_damaged_backup_replaces_nothing_and_its_restore_names_the_loss(tmp_path, damage):
+    with create_cluster(archive := tmp_path / "archive") as owner, create_cluster(archive) as restored:
+        sync_in_steps(owner, fleet := Fleet.create(owner), "abc", "abc", "b", "a")
+        manifest_paths = list_objects(archive, "manifest")
+        if damage.endswith("payload"):
+            flip_payload_bit(archive, fleet, "b", 4 if damage == "latest payload" else 1)
+        else:
+            flip_bit(manifest_paths[-1 if damage == "last manifest" else -2])
+        expected = {"old payload": "1 of b", "last manifest": manifest_paths[-1].name}.get(damage, "4 of b")
+        assert "--accept-missing" in restore_archive(owner, "--replace", exit_code=1)
+        path = f"/archive-restore?replaces={owner.admin.get_phase('chain').history_id}"
+        assert send_admin_request(owner, "PUT", path).status == 409
+        fleet.check_rows(owner)
+        kill_nodes(owner)
+
+        assert expected in restore_archive(restored, exit_code=4)
+        assert expected in run_command(restored, "federation", "restore-report", "chain")
+        if damage == "old payload":
+            resume_federation(restored, "chain")
+        else:
+            assert "--accept-missing" in resume_federation(restored, "chain", exit_code=1)
+            resume_federation(restored, "chain", "--accept-missing")
+        fleet.check_rows(restored, [("a", 3), ("c", 3)])
+        wait_until(lambda: has_logged(restored, "backup_kept"), "the source is judged")
+        assert count_backups(archive) == 2
+
+
+def test_backup_that_is_far_behind_replaces_only_after_a_statement(tmp_path):
+    patch = "from fedkin.server.backup import restore_start; restore_start.MAX_BACKUP_LAG_S = 1"
+    with create_cluster(archive := tmp_path / "archive", patch=patch) as cluster:
+        sync_in_steps(cluster, fleet := Fleet.create(cluster))
+        set_faults(archive, kind="error", method="write_stream", suffix="", count=10**9)
+        fleet.sync_clients(cluster, "a")
+        wait_until(lambda: get_cluster_status(cluster)["archive"]["backup_lags_s"]["chain"] > 2, "it lags")
+        assert "lacks the last" in restore_archive(cluster, "--replace", exit_code=1)
+        fleet.check_rows(cluster)
+        restore_archive(cluster, "--replace", "--accept-missing")
+        assert cluster.admin.get_phase("chain").phase == "suspended"
+
+
+def test_repeated_restore_never_passes_for_a_new_one(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as owner, create_cluster(archive) as standby:
+        sync_in_steps(owner, fleet := Fleet.create(owner))
+        assert "Restored" in restore_archive(standby)
+        assert "Restored" not in restore_archive(standby)
+        sync_in_steps(owner, fleet, "a")
+        assert "pass --replace" in restore_archive(standby, exit_code=1)
+        restore_archive(standby, "--replace")
+        resume_federation(standby, "chain", "--rehearsal")
+        fleet.check_rows(standby)
+
+
+def test_previous_backup_stays_if_an_old_segment_was_missing_during_the_restore(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as owner:
+        sync_in_steps(owner, fleet := Fleet.create(owner), "abc", "abc")
+    hidden_path = shutil.move(path := list_objects(archive, "segment")[0], tmp_path / "hidden")
+    with create_cluster(archive) as restored:
+        assert path.name in restore_archive(restored, exit_code=4)
+        shutil.move(hidden_path, path)
+        resume_federation(restored, "chain")
+        wait_until(lambda: has_logged(restored, "backup_kept"), "the source is judged")
+        restore_archive(restored, "--previous", "--replace")
+        resume_federation(restored, "chain")
+        fleet.check_rows(restored)
+
+
+def test_previous_backup_is_deleted_once_its_successor_has_its_rows(tmp_path):
+    with create_cluster(tmp_path / "archive") as cluster:
+        sync_in_steps(cluster, fleet := Fleet.create(cluster), "abc")
+        suspend_federation(cluster, "chain")
+        resume_federation(cluster, "chain")
+        wait_until(lambda: has_logged(cluster, "backup_deleted"), "the previous backup is deleted")
+        restore_archive(cluster, "--replace")
+        resume_federation(cluster, "chain")
+        fleet.check_rows(cluster)
+
+
+def test_restore_keeps_the_latest_upload_that_a_rollback_has_replaced(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as owner:
+        fleet = Fleet.create(owner, "aaa")
+        round_id = fleet.rows["a", 2]["receipt"]["round_id"]
+        run_command(owner, "federation", "rollback", "chain", "--to-round", round_id, "--confirm", "chain")
+        fleet.sync_clients(owner, "bb")
+        owner.admin.update_settings("chain", {"upload_retention_s": 1})
+        wait_until(lambda: fleet.send_request(owner, "a", "GET", "/uploads/1").status == 410, "it expires")
+        fleet.sync_clients(owner, "b")
+        wait_until(lambda: fleet.send_request(owner, "b", "GET", "/uploads/2").status == 410, "it expires")
+        fleet.sync_clients(owner, "b")
+        wait_for_backup(owner)
+    with create_cluster(archive) as rehearsal:
+        restore_rehearsal(rehearsal)
+        wait_for_backfill(rehearsal)
+        assert fleet.send_request(rehearsal, "a", "GET", "/uploads/3").status == 200
