@@ -29,6 +29,8 @@ _PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "confirm": ("The federation's name or the client_id again. The request is refused without it.", _NAME),
     "origin_id": ("Selects one of several federations of this name.", {"type": "string"}),
     "previous": ("Number of newer continuous backups to skip.", _COUNTER),
+    "accepts_missing": ("1 restores a backup that is damaged or far behind.", {"enum": [0, 1]}),
+    "wait_s": ("Seconds after which an unfinished check gets the status 202.", _COUNTER | {"maximum": 3600}),
     "after_upload_id": ("Last upload_id of the previous page.", _COUNTER),
     "shard_index": ("Select the uploads whose upload_id modulo shard_count is this.", _COUNTER),
     "shard_count": ("Number of shards, which can be read concurrently.", {"type": "integer", "minimum": 1}),
