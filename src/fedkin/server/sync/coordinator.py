@@ -22,7 +22,7 @@ from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.sync.round import RoundResult, SeparateBlend, record_phase, run_round
 from fedkin.server.sync.round_gate import RoundGate
 from fedkin.server.sync.round_queue import RoundQueue, RoundRows, get_row_cost
-from fedkin.server.sync.round_record import commit_round
+from fedkin.server.sync.round_record import commit_round, split_uploads
 from fedkin.server.sync.shared_blends import PendingBlend, SharedBlends
 from fedkin.server.sync.store_frames import StoredValue
 from fedkin.server.timeouts import (
@@ -259,18 +259,23 @@ class Coordinator:
             upload.is_sent_to_ledger = not upload.result.done()
         sent_uploads, outcomes = [upload for upload in uploads if upload.is_sent_to_ledger], []
         if sent_uploads and placements:
-            started_at = time.monotonic()
-            try:
-                outcomes = await commit_round(self._context.ledger, sent_uploads, placements)
-            except UnavailableError as error:
-                _fail_uploads(sent_uploads, UploadRefusedError(str(error)))
-            except Exception as error:
-                _fail_uploads(sent_uploads, error)
-            else:
-                record_phase("commit", started_at)
-                for upload, outcome in zip(sent_uploads, outcomes, strict=True):
-                    upload.set_result(outcome)
+            for group in split_uploads(sent_uploads):
+                outcomes += await self._commit_entry(group, placements)
         self._deadlines.remove_uploads(uploads)
+        return outcomes
+
+    async def _commit_entry(self, uploads: list[PendingUpload], placements: list[Placement]) -> list[Outcome]:
+        started_at = time.monotonic()
+        try:
+            outcomes = await commit_round(self._context.ledger, uploads, placements)
+        except Exception as error:
+            _fail_uploads(
+                uploads, UploadRefusedError(str(error)) if isinstance(error, UnavailableError) else error
+            )
+            return []
+        record_phase("commit", started_at)
+        for upload, outcome in zip(uploads, outcomes, strict=True):
+            upload.set_result(outcome)
         return outcomes
 
 

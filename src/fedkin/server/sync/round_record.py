@@ -12,6 +12,20 @@ from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.distribution import Placement
 from fedkin.server.sync.pending import PendingUpload
 from fedkin.server.sync.plan import pack_plans
+from fedkin.server.sync.round_queue import MAX_ROUND_INPUTS
+
+
+def split_uploads(uploads: list[PendingUpload]) -> list[list[PendingUpload]]:
+    """Return groups that each fit one entry. A round has several if `neighbor_count` has just risen."""
+    groups: list[list[PendingUpload]] = [[]]
+    total_count = 0
+    for upload in uploads:
+        input_count = len(upload.draft.plan.weights) if upload.draft else 1
+        if (total_count := total_count + input_count) > MAX_ROUND_INPUTS:
+            groups.append([])
+            total_count = input_count
+        groups[-1].append(upload)
+    return groups
 
 
 async def commit_round(
