@@ -14,18 +14,20 @@ from pathlib import Path
 from typing import BinaryIO
 
 NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT)
+SHORTAGE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""They say nothing about a file, and can end at any time."""
 DESCRIPTOR_TIMEOUT_S = 10.0
 _DESCRIPTOR_RETRY_DELAY_S = 0.005
 
 
 def open_descriptor(path: str | Path, flags: int, mode: int = 0o600) -> int:
-    """`os.open`, which waits while a burst of connections has used up the process's descriptors."""
+    """`os.open`, which waits while the process or the machine is short of descriptors or memory."""
     deadline = time.monotonic() + DESCRIPTOR_TIMEOUT_S
     while True:
         try:
             return os.open(path, flags, mode)
         except OSError as error:
-            if error.errno != errno.EMFILE or time.monotonic() > deadline:
+            if error.errno not in SHORTAGE_ERRORS or time.monotonic() > deadline:
                 raise
         time.sleep(_DESCRIPTOR_RETRY_DELAY_S)
 

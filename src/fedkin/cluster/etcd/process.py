@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import ClassVar
 
 import structlog
 
@@ -53,6 +54,9 @@ def connect_to_members(config: NodeConfig) -> list[EtcdConnection]:
 class EtcdProcess:
     """One run of etcd. Its output goes to the node's log."""
 
+    running_pids: ClassVar[set[int]] = set()
+    """Of all instances. A node has two during a resize."""
+
     def __init__(self, command: list[str], directory: Path) -> None:
         # One scheduler thread saves the wake-ups of idle ones. No ETCD_* variable may override a flag.
         environment = {name: value for name, value in os.environ.items() if name in ("PATH", "GOMAXPROCS")}
@@ -66,6 +70,7 @@ class EtcdProcess:
             text=True,
             errors="replace",
         )
+        self.running_pids.add(self._process.pid)
         self._has_exited = asyncio.Event()
         self._is_paused = False
         loop = asyncio.get_running_loop()
@@ -118,6 +123,7 @@ class EtcdProcess:
             for line in self._process.stdout:
                 if line.startswith(("{", "panic", "fatal", "flag", "setpriv")):
                     _logger.warning("etcd_output", line=line.rstrip()[:1000])
+            self.running_pids.discard(self._process.pid)
         _logger.info("etcd_exited", return_code=self._process.returncode)
         loop.call_soon_threadsafe(self._has_exited.set)
 

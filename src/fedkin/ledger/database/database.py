@@ -47,7 +47,7 @@ from fedkin.migrations.database.history_conversion import LegacyHistory
 from fedkin.migrations.database.history_split import LEGACY_FILE_NAME, has_legacy_history, split_database
 from fedkin.migrations.database.tables import RELEASED_SCHEMA, upgrade_tables
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import NO_SPACE_ERRORS, can_allocate
+from fedkin.protocol.files import NO_SPACE_ERRORS, SHORTAGE_ERRORS, can_allocate
 
 MAX_ROUTINE_CHECK_BYTES = 256 * 2**20
 """A file up to this size is checked at every start. A larger one would delay each recovery from a crash."""
@@ -166,7 +166,7 @@ class Database:
                 self._has_obsolete_rows |= not federation_ids.issuperset(self._federation_ids or ())
                 self._federation_ids = federation_ids
         except OSError as error:
-            if error.errno not in NO_SPACE_ERRORS:
+            if error.errno not in NO_SPACE_ERRORS + SHORTAGE_ERRORS:
                 raise
             full_error = sqlite3.OperationalError(str(error))
             full_error.sqlite_errorcode = sqlite3.SQLITE_FULL

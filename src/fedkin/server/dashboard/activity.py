@@ -62,6 +62,7 @@ class ActivityReply(Struct):
 class ActivityRecorder:
     def __init__(self, node: Node) -> None:
         self._peers = peers = node.context.peers
+        self._jobs = node.context.jobs
         self._meter = CapacityMeter(node, SAMPLE_COUNT)
         self._capacities: list[NodeCapacity] = []
         self._samples: collections.deque[list[float]] = collections.deque(maxlen=SAMPLE_COUNT)
@@ -70,7 +71,10 @@ class ActivityRecorder:
         peers.register(ActivityRequest, self._answer_request)
 
     async def run(self) -> None:
-        await asyncio.gather(self._meter.run(INTERVAL_S), self._poll_nodes())
+        await asyncio.gather(
+            self._jobs.run_task("capacity", lambda: self._meter.run(INTERVAL_S)),
+            self._jobs.run_task("activity", self._poll_nodes),
+        )
 
     async def _poll_nodes(self) -> None:
         peers, needs_history = self._peers, True

@@ -34,7 +34,7 @@ class CapacityMeter:
     async def run(self, interval_s: float) -> None:
         node, previous = self._node, None
         while True:
-            cpu_time_s, now_s = await asyncio.to_thread(metrics.read_cpu_time_s, node), time.monotonic()
+            cpu_time_s, now_s = await asyncio.to_thread(metrics.read_cpu_time_s), time.monotonic()
             if previous:
                 self._used_core_counts.append((cpu_time_s - previous[0]) / (now_s - previous[1]))
                 space = node.context.fragments.space

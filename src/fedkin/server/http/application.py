@@ -125,8 +125,12 @@ class Application:
 
     async def run(self) -> None:
         """Do the periodic work until cancelled."""
+        jobs = self._node.context.jobs
         await asyncio.gather(
-            self._dashboard.run(), self.quota_file.run(), self._guard.audit_writer.run(), self._measure_load()
+            self._dashboard.run(),
+            jobs.run_task("quota", self.quota_file.run),
+            jobs.run_task("audit", self._guard.audit_writer.run),
+            jobs.run_task("load", self._measure_load),
         )
 
     async def finish_requests(self) -> None:

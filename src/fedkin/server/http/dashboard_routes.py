@@ -49,7 +49,9 @@ class DashboardRoutes:
         self._signals = SignalView(node.context)
 
     async def run(self) -> None:
-        await asyncio.gather(self._activity.run(), self._signals.run())
+        await asyncio.gather(
+            self._activity.run(), self._node.context.jobs.run_task("signals", self._signals.run)
+        )
 
     @route("GET", "/", "public", "text/html")
     async def get_dashboard(self, request: Request) -> Response:

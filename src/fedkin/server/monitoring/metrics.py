@@ -12,6 +12,7 @@ from prometheus_client import Counter, Gauge, Histogram, Info
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from fedkin.cluster.etcd.process import EtcdProcess
 from fedkin.ledger.levels import MAX_LEVEL, RELEASE
 from fedkin.server.node import Node
 from fedkin.server.operations.usage import DURATION_BUCKETS_S as DURATION_BUCKETS_S
@@ -87,24 +88,22 @@ class _ProcessCollector(Collector):
         self._cpu_seconds = 0.0
         self._etcd_cpu_seconds = 0.0
         self._memory_bytes = 0
-        self._children: list[psutil.Process] = []
         self._lock = threading.Lock()
 
-    def update(self, node: Node) -> float:
+    def update(self) -> float:
         """Return the CPU time. Any thread may call it."""
         with self._lock:
-            self._read_processes(node)
+            self._read_processes()
             return self._cpu_seconds
 
-    def _read_processes(self, node: Node) -> None:
+    def _read_processes(self) -> None:
         main = psutil.Process()
-        if node.context.peers.node_count > 1 and not any(child.is_running() for child in self._children):
-            self._children = main.children()  # Slow: it reads every process of the machine.
         times = main.cpu_times()
         cpu_seconds, etcd_cpu_seconds = sum(times[:2]), sum(times[2:4])
         memory_bytes = _get_private_bytes(main)
-        for child in self._children:
+        for pid in EtcdProcess.running_pids.copy():
             with contextlib.suppress(psutil.NoSuchProcess):
+                child = psutil.Process(pid)
                 memory_bytes += _get_private_bytes(child)
                 etcd_cpu_seconds += sum(child.cpu_times()[:2])
         self._etcd_cpu_seconds = max(self._etcd_cpu_seconds, etcd_cpu_seconds)
@@ -132,8 +131,8 @@ _PROCESSES = _ProcessCollector()
 prometheus_client.REGISTRY.register(_PROCESSES)
 
 
-def read_cpu_time_s(node: Node) -> float:
-    return _PROCESSES.update(node)
+def read_cpu_time_s() -> float:
+    return _PROCESSES.update()
 
 
 async def update_node_metrics(node: Node) -> None:
@@ -174,7 +173,7 @@ async def update_node_metrics(node: Node) -> None:
 
 
 def _update_system_metrics(node: Node) -> None:
-    _PROCESSES.update(node)
+    _PROCESSES.update()
     usage = shutil.disk_usage(node.config.data_path)
     _DISK_FREE_BYTES.set(usage.free)
     _DISK_TOTAL_BYTES.set(usage.total)
