@@ -17,7 +17,7 @@ from fedkin.testing import LocalCluster
 from tests.access.test_roles import list_operations, send_request
 from tests.archive import clusters
 from tests.http.raw_client import RawClient, create_parameters, read_response
-from tests.transfer.commands import run_command
+from tests.transfer.commands import run_command, suspend_federation
 
 
 def read_entries(cluster, **fields):
@@ -203,3 +203,28 @@ def test_repeated_download_is_refused_without_a_quorum():
             cluster.kill_node(index)
         wait_until(lambda: RawClient(cluster).send("GET", "/servingz").status == 503, "node 0 has no quorum")
         assert clusters.send_admin_request(cluster, "GET", path).status == 503
+
+
+def test_entries_name_the_clients_of_a_rollback_and_the_source_of_a_first_model(tmp_path):
+    with LocalCluster(1) as cluster:
+        clusters.create_federation(cluster)
+        round_id = cluster.create_client("chain", "c").sync(create_parameters(1, size=4)).receipt.round_id
+        run_command(
+            cluster, "federation", "rollback", "chain", "c", "--to-round", round_id, "--confirm", "chain"
+        )
+        run_command(cluster, "client", "enroll", "chain", "d", "--like", "c", "--output-directory", tmp_path)
+        entries = json.loads(run_command(cluster, "audit", "log", "--json", "--client", "c"))
+        assert any("rollback" in each["operation"] for each in entries)
+        assert ["d", "c"] in [each["client_ids"] for each in entries]
+
+
+def test_body_that_the_entry_cannot_describe_is_not_applied():
+    with LocalCluster(1) as cluster:
+        clusters.create_federation(cluster)
+        suspend_federation(cluster, "chain")
+        time_ms = int(1000 * time.time()) + 1000
+        body = b'{"states":{"a":[%d,1,null,%d,"",0,1e999]}}' % (time_ms, time_ms)
+        sender = RawClient(cluster, cluster.admin_token)
+        response = sender.send("POST", "/v1/federations/chain/logged-changes", body)
+        response.assert_error(400, "invalid_request", "out of range")
+        assert all(each.token_hash for each in cluster.admin.list_clients("chain"))

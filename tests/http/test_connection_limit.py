@@ -16,7 +16,7 @@ import pytest
 from fedkin.protocol.files import write_atomically
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, create_parameters, read_response
+from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics, read_response
 
 OPEN_FILE_LIMIT = 256
 CONNECTION_COUNT = 3 * OPEN_FILE_LIMIT
@@ -124,3 +124,57 @@ def test_connections_that_pipeline_requests_without_a_valid_token_are_displaced(
                 return client.send("PUT", "/uploads/1", BODY).status == 200
 
         wait_until(is_upload_acknowledged, "a client's connection displaces another", 20)
+
+
+@pytest.mark.parametrize("role", ["client", "viewer"])
+def test_responses_that_one_valid_token_does_not_read_lock_nobody_out(role):
+    command = ["prlimit", f"--nofile={OPEN_FILE_LIMIT}", sys.executable, "-m", "fedkin"]
+    settings = {"client_timeout_s": 600}
+    with (
+        LocalCluster(1, node_command=command, node_settings=settings) as node,
+        contextlib.ExitStack() as stack,
+    ):
+        for name in ("tenant", "chain"):
+            node.create_federation(name, create_parameters())
+        node.create_credentials("tenant", [f"store-{index}" for index in range(2000)])
+        client, sender = RawClient.enroll(node, "chain"), RawClient.enroll(node, "tenant")
+        requests = 1000 * sender.create_head("GET", "", {})
+        if role == "viewer":
+            sender = RawClient(node, node.admin.create_token("helpdesk", "viewer", federation="tenant")[0])
+            requests = 2 * sender.create_head("GET", "/v1/federations/tenant/clients", {})
+        node.admin.close()
+        process, member = psutil.Process(node.get_node_pid(0)), node.configs[0].member
+        for index in range(OPEN_FILE_LIMIT // 2 + 16):
+            connection = stack.enter_context(socket.socket())
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)  # It keeps the buffers small.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            connection.settimeout(60)
+            with contextlib.suppress(ConnectionError):
+                connection.connect((member.host, member.http_port))
+                connection.send(requests)
+                connection.recv(1)
+            if index % 8 == 7:
+                wait_until(lambda: process.cpu_percent(0.1) < 20, "the send buffers are full")
+
+        def is_upload_acknowledged():
+            with contextlib.suppress(OSError):
+                return client.send("PUT", "/uploads/1", BODY).status == 200
+
+        wait_until(is_upload_acknowledged, "a client's connection displaces another", 20)
+        assert RawClient(node, node.admin_token).send("GET", "/v1/tokens").status == 200
+
+
+def test_unread_responses_to_a_viewer_stay_within_max_admitted_bytes():
+    max_bytes, path = 8 * 2**20, "/v1/federations/tenant/clients"
+    with (
+        LocalCluster(1, node_settings={"max_admitted_bytes": max_bytes}) as node,
+        contextlib.ExitStack() as stack,
+    ):
+        node.create_federation("tenant", create_parameters())
+        node.create_credentials("tenant", [f"store-{index}" for index in range(2000)])
+        viewer = RawClient(node, node.admin.create_token("helpdesk", "viewer", federation="tenant")[0])
+        assert len(viewer.send("GET", path).body) > 2**17
+        for _ in range(8):
+            connection = stack.enter_context(viewer.connect(receive_buffer_bytes=4096))
+            connection.sendall(32 * viewer.create_head("GET", path, {}))
+        wait_until(lambda: 0 < read_metrics(node)["fedkin_admitted_bytes"] <= max_bytes, "they are reserved")

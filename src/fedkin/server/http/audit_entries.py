@@ -57,6 +57,10 @@ def describe_request(
     for name in _CLIENT_FIELDS:
         if isinstance(fields.get(name), dict):
             client_ids += fields[name]
+    if isinstance(selection := fields.get("target"), dict) and isinstance(selection.get("client_ids"), list):
+        client_ids += [each for each in selection["client_ids"] if isinstance(each, str)]
+    if isinstance(fields.get("like"), str):
+        client_ids.append(fields["like"])
     for token in state.cluster.tokens.values() if "token_id" in request.parameters else ():
         if token.token_id == fields["token_id"] and principal.can_see(token.federation):
             fields |= {"name": token.name, "federation": token.federation}

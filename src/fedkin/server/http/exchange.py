@@ -270,7 +270,8 @@ class Request:
         if is_last := is_last or self._unread_bytes > 0 or not self._is_reusable:
             lines.append("connection: close")
         head = "\r\n".join([*lines, "\r\n"]).encode()
-        await self._connection.send_response(head, body, payload, is_last, self.is_authorized)
+        # Only admission bounds the responses that wait for their readers, so any other may be displaced.
+        await self._connection.send_response(head, body, payload, is_last, self._reservation is not None)
 
     def release(self) -> None:
         if self._reservation is not None:

@@ -14,7 +14,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import MSGPACK_TYPE
 from fedkin.server.http.audit_entries import classify_route, create_entry, describe_request
-from fedkin.server.http.exchange import Request, Response, create_json_response
+from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import Handler, Route, route
 from fedkin.server.node import Node
 from fedkin.server.operations.audit_log import AuditWriter, OpenEntry
@@ -67,7 +67,8 @@ class Guard:
     async def run_handler(self, request: Request, route: Route, handler: Handler) -> Response:
         """A change or a download is in the audit log before it takes effect."""
         if not (kind := classify_route(route)):
-            return await handler(request)
+            response = await handler(request)
+            return request.admit_response(response) if route.method == "GET" else response
         context, principal = self._node.context, request.principal
         opened: OpenEntry | None = None
 
@@ -82,6 +83,8 @@ class Guard:
             key = principal, entry.address, entry.forwarded_for, request.path, request.query_string
             is_shared = is_bulk and self._node.is_serving  # A shared entry needs no commit.
             opened = await self.audit_writer.record_request(entry, principal, key if is_shared else None)
+            if json_body:  # A handler skips unknown fields, so it could apply a body that the entry lacks.
+                decode_json("body", json_body, object)
 
         if route.request_type is None:
             await record_request(b"")
