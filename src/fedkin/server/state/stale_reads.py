@@ -17,10 +17,11 @@ import msgspec
 
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
 from fedkin.ledger.outcomes import Outcome
-from fedkin.ledger.records import ProgressRecord, Record
+from fedkin.ledger.records import CopiedDiskRecord, ProgressRecord, Record, ResizeRecord, ResizeStepRecord
 from fedkin.protocol.admin import StaleReads
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import MAX_LEASE_PAUSE_S, NodeContext
+from fedkin.server.state.retired_leases import RetiredLease, RetiredLeases
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 _MAX_CLOCK_RATE_RATIO = 1.01
@@ -37,6 +38,7 @@ class WaitForPosition(msgspec.Struct, frozen=True):
 class PositionReply(msgspec.Struct, frozen=True):
     is_applied: bool
     """Also true if the node has given up its lease instead."""
+    retired_leases: list[RetiredLease] = []
 
 
 class StaleReadTracker:
@@ -47,14 +49,16 @@ class StaleReadTracker:
         self._reported_positions = [0] * MAX_NODE_COUNT
         self._change_position = 0
         """Of the last record that has ended an access. A node that has reported it needs no request."""
+        self._retired_leases = RetiredLeases()
         context.peers.register(WaitForPosition, self._handle_request)
         self._detect_pause()
 
     def _detect_pause(self) -> None:
         """Repeats for as long as the event loop runs."""
         context = self._context
-        if context.has_missed_heartbeats:
+        if context.has_missed_heartbeats or not context.incarnation:  # A superseded machine may act again.
             context.lease_revoked_at = time.monotonic()
+        self._retired_leases.remove_ended_leases(context.state.cluster, context.peers.get_inactive_statuses())
         context.listening_at = time.monotonic() if context.has_peer_quorum else math.inf
         asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_S, self._detect_pause)
 
@@ -62,13 +66,18 @@ class StaleReadTracker:
         if isinstance(record, ProgressRecord):
             self._report_times_s[record.node_index] = time.monotonic()
             self._reported_positions[record.node_index] = record.applied_position
-        elif outcome.ends_access:
+            end_time_s = time.monotonic() + record.max_stale_read_s * _MAX_CLOCK_RATE_RATIO
+            self._retired_leases.handle_report(record.node_index, record.incarnation, end_time_s)
+        elif isinstance(record, ResizeRecord | ResizeStepRecord | CopiedDiskRecord):
+            self._retired_leases.handle_step(self._context.state.cluster, self._get_end_times_s())
+        if outcome.ends_access:
             self._change_position = self._context.state.cluster.position
 
     def handle_reset(self) -> None:
         """A loaded state does not tell when its reports were made."""
         self._report_times_s = [time.monotonic()] * MAX_NODE_COUNT
         self._change_position = self._context.state.cluster.position
+        self._retired_leases.handle_reset(self._context.state.cluster)
 
     async def notify_nodes(self) -> StaleReads:
         """Return the nodes behind a partition that can serve without the changes that this one has."""
@@ -82,15 +91,25 @@ class StaleReadTracker:
         cluster, now_s = self._context.state.cluster, time.monotonic()
         end_times_s = {
             index: end_s
-            for index, (node, time_s) in enumerate(zip(cluster.nodes, self._report_times_s, strict=False))
-            if (end_s := time_s + node.max_stale_read_s * _MAX_CLOCK_RATE_RATIO) > now_s
-            and self._reported_positions[index] < self._change_position
+            for index, end_s in self._get_end_times_s().items()
+            if end_s > now_s and self._reported_positions[index] < self._change_position
         }
         results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in end_times_s))
-        indexes = [index for index, is_applied in zip(end_times_s, results, strict=True) if not is_applied]
-        remaining_s = max((end_times_s[index] for index in indexes), default=0.0) - time.monotonic()
+        leases = [
+            item for item, is_applied in zip(end_times_s.items(), results, strict=True) if not is_applied
+        ]
+        leases += self._retired_leases.list_end_times_s()
+        indexes = sorted({index for index, _ in leases})
+        remaining_s = max((end_s for _, end_s in leases), default=0.0) - time.monotonic()
         remaining_s = min(remaining_s, _MAX_REMAINING_S)
         return StaleReads(indexes, remaining_s) if indexes and remaining_s > 0 else StaleReads([], 0.0)
+
+    def _get_end_times_s(self) -> dict[int, float]:
+        nodes = zip(self._context.state.cluster.nodes, self._report_times_s, strict=False)
+        return {
+            index: time_s + node.max_stale_read_s * _MAX_CLOCK_RATE_RATIO
+            for index, (node, time_s) in enumerate(nodes)
+        }
 
     async def _has_applied(self, node_index: int, position: int) -> bool:
         try:
@@ -99,6 +118,7 @@ class StaleReadTracker:
             )
         except PeerError:
             return False
+        self._retired_leases.import_leases(reply.retired_leases)
         return reply.is_applied
 
     async def _handle_request(
@@ -108,7 +128,7 @@ class StaleReadTracker:
         if context.is_serving:
             with suppress(TimeoutError):
                 await asyncio.wait_for(context.ledger.wait_for_position(request.position), FAILURE_TIMEOUT_S)
-                return PositionReply(True), ()
+                return PositionReply(True, self._retired_leases.export_leases()), ()
         # The next lease begins with a report that follows the position in the log.
         context.lease_revoked_at = time.monotonic()
         return PositionReply(True), ()

@@ -1,0 +1,19 @@
+# A replaced machine served a revoked token
+
+**Found by** an independent tester (a model) of the defaults, after the manual had listed it as a limit.
+
+**Symptom.** A machine was cut off from its peers and replaced. `client revoke` returned at once, and the machine served that token for the rest of its 60 s.
+
+**Cause.** The ledger has one stale-read lease for each node index, and the successor's registration overwrote it.
+
+**Fix.** At each change of the acting machine, every node keeps the previous one's lease until it ends, or until that machine reports that it has applied the change. A node that has
+restarted since learns such leases from the replies to its revocation. A machine that stops acting gives up its lease. No ledger rule changes.
+
+**Rejected.** Delaying the end of the resize: each replacement of a machine that has just died would take a minute longer. Assuming a lease after each restart: the ended resize does not tell
+added from replaced machines.
+
+**Limits.** The leases are in memory, so a restart of all other nodes within the lease forgets them.
+
+**Cost.** After the take-over from a machine that does not answer, or a cancelled take-over, revocations complete up to `max_stale_read_s` later.
+
+**Tests.** `tests/cluster/test_retired_leases.py`.

@@ -1,0 +1,43 @@
+"""A revocation waits for the stale reads of a machine that has been replaced."""
+
+import contextlib
+
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
+from tests.cluster.test_cluster_commands import run_command
+from tests.cluster.test_resize_command import reserve_first_port, start_node
+from tests.cluster.test_resize_takeover import Takeover
+from tests.http.raw_client import RawClient, create_parameters
+from tests.server.test_invalidation import wait_for_response
+
+
+def test_revocation_names_a_replaced_machine_that_has_not_confirmed_its_stop(tmp_path):
+    with contextlib.ExitStack() as resources:
+        port = reserve_first_port(resources, 4)
+        addresses = [f"127.0.0.1:{port + 4 * index}" for index in (0, 1, 3)]
+        settings = {"max_stale_read_s": 3600}
+        cluster = LocalCluster(3, directory=tmp_path, first_port=port, node_settings=settings)
+        resources.enter_context(cluster).create_federation("f", create_parameters(size=4))
+        clients = [RawClient.enroll(cluster, "f") for _ in range(2)]
+        cluster.kill_node(2)  # To the other nodes, a partition looks the same.
+        run_command("resize", "--directory", tmp_path, *addresses, "--no-wait")
+        start_node(resources, tmp_path / "replacement-2-1/node.toml")
+        run_command("resize", "--directory", tmp_path, *addresses)
+        for client in clients:  # The second time, node 0 has not seen the take-over itself.
+            response = wait_for_response(
+                RawClient(cluster, cluster.admin_token, client.prefix), "DELETE", "/credential"
+            )
+            assert (response.status, response.json["stale_reads"]["node_indexes"]) == (202, [2])
+            cluster.stop_node(0)
+            cluster.start_node(0)
+
+
+def test_revocation_does_not_wait_for_a_replaced_machine_that_has_stopped(tmp_path):
+    with contextlib.ExitStack() as resources:
+        takeover = Takeover(resources, tmp_path)
+        takeover.hold.close()
+        takeover.wait_until_finished()
+        admin = RawClient(takeover.cluster, takeover.cluster.admin_token, node_index=1)
+        wait_until(
+            lambda: not admin.send("GET", "/v1/cluster/stale-reads").json.get("node_indexes"), "no lease", 30
+        )
