@@ -8,6 +8,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from fedkin.compiled.source_digest import PACKAGE_DIRECTORY, list_imports
 from fedkin.testing import LocalCluster
 
@@ -42,6 +44,23 @@ def test_kernel_is_compiled_again_only_after_a_change_of_an_imported_source(tmp_
     assert run_kernel("unrelated.py", "LIMIT = 3\n") == (1, 1)
     assert run_kernel("limit.py", "LIMIT = 2\n") == (2, 0)
     assert run_kernel("limit.py", "LIMIT = 1\n") == (1, 1)
+
+
+@pytest.mark.parametrize("suffix", [".nbi", ".nbc"])
+@pytest.mark.parametrize("kept_fraction", [0, 0.5])
+def test_kernel_is_compiled_again_after_a_power_loss_has_truncated_its_file(tmp_path, suffix, kept_fraction):
+    (tmp_path / "kernel.py").write_text(
+        KERNEL_SOURCE.replace("exported_limit.LIMIT", "1").replace("exported_limit", "libc")
+    )
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+
+    def run_kernel():
+        return subprocess.check_output([sys.executable, tmp_path / "kernel.py"], env=environment).split()
+
+    assert run_kernel() == [b"1", b"0"]
+    (path,) = (tmp_path / "cache").rglob(f"*get_limit*{suffix}")
+    os.truncate(path, int(path.stat().st_size * kept_fraction))
+    assert [run_kernel(), run_kernel()] == [[b"1", b"0"], [b"1", b"1"]]
 
 
 def parse_imports(path):

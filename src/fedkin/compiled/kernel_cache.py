@@ -4,17 +4,21 @@ numba compiles imported constants and callees into a kernel, but validates its c
 alone. So a kernel's cache files are named after all sources that it imports. See journal/kernel-cache.md.
 """
 
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 import numba
+from numba.core import caching
 from numba.core.caching import CacheImpl
 
 from fedkin.compiled.source_digest import PACKAGE_DIRECTORY, compute_source_digest
 
 _LOCATOR_CLASSES: list[Any] = CacheImpl._locator_classes
 _NUMBA_LOCATOR_CLASSES = tuple(_LOCATOR_CLASSES)
+_NumbaCacheFile: Any = caching.IndexDataCacheFile
 
 
 class _SourceDigestLocator:
@@ -40,6 +44,31 @@ class _SourceDigestLocator:
         return f"{self._locator.get_disambiguator()}-{self._source_digest}"
 
 
+class _DurableCacheFile(_NumbaCacheFile):  # type: ignore[misc]
+    """numba neither syncs its files nor expects damaged ones, so a power loss would fail each start."""
+
+    def load(self, key: object) -> Any:
+        with suppress(Exception):  # Unpickling can raise any type. The kernel is compiled and saved again.
+            return super().load(key)
+        return None
+
+    def save(self, key: object, data: object) -> None:
+        with suppress(OSError):  # On a full disk, the next start compiles again.
+            super().save(key, data)
+
+    def _load_index(self) -> Any:
+        with suppress(Exception):
+            return super()._load_index()
+        return {}
+
+    @contextmanager
+    def _open_for_write(self, path: str) -> Iterator[BinaryIO]:
+        with super()._open_for_write(path) as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+
+
 def _has_cache_directory() -> bool:
     """numba tries NUMBA_CACHE_DIR, `__pycache__` and the user's cache, and raises if none is writable."""
     try:
@@ -50,4 +79,5 @@ def _has_cache_directory() -> bool:
 
 
 _LOCATOR_CLASSES.insert(0, _SourceDigestLocator)
+caching.IndexDataCacheFile = _DurableCacheFile  # type: ignore[misc]
 IS_CACHE_WRITABLE = _has_cache_directory()
