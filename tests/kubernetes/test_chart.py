@@ -132,6 +132,9 @@ def test_objects_select_the_pods_and_hold_no_secret(release):
     template = server.get_object(STATEFUL_SET_PATH)["spec"]["template"]
     budget = server.get_object("/apis/policy/v1/namespaces/retail/poddisruptionbudgets/demand")["spec"]
     monitor = server.get_object(f"/apis/{group}/v1/namespaces/retail/podmonitors/demand")["spec"]
+    # Only evictions obey the budget. A rolling update deletes a pod while a lower one is not ready.
+    assert server.get_object(STATEFUL_SET_PATH)["spec"]["updateStrategy"] == {"type": "OnDelete"}
+    assert budget["maxUnavailable"] == 1
     (spread,) = template["spec"]["topologySpreadConstraints"]
     selectors = [each["spec"]["selector"] for each in server.get_object(f"{CORE_PATH}/services")["items"]]
     selectors += [

@@ -13,9 +13,11 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ len $cluster.nodes }}
-  # No pod is ready without a quorum, so all must start at once. Updates still replace one at a time.
+  # No pod is ready without a quorum, so all must start at once.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With that policy, a rolling update deletes a pod while another is not ready. deploy/restart_pods.sh
+  # evicts the outdated pods instead, which obeys the disruption budget.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {{- include "fedkin.labels" . | nindent 6 }}
   template:
@@ -77,7 +79,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 12
-          # It includes the repair, so that an update or an eviction waits for the previous pod's data.
+          # It includes the repair, so that an eviction waits for the previous pod's data.
           readinessProbe:
             httpGet: {scheme: HTTPS, port: monitoring, path: /readyz}
             periodSeconds: 2
