@@ -91,6 +91,20 @@ def test_running_nodes_reload_their_certificates_also_after_the_expiry(monkeypat
         assert all(read_remaining_days(cluster, index) > 700 for index in range(3))
 
 
+def test_nodes_without_tls_notice_the_renewal_of_their_etcd_certificates():
+    name = 'fedkin_certificate_expiry_timestamp_seconds{certificate="node"}'
+    with LocalCluster(3) as cluster:
+
+        def read_expiry_line():
+            return next(
+                line for line in cluster._fetch_page(0, "/metrics").decode().splitlines() if name in line
+            )
+
+        first_line = read_expiry_line()
+        ClusterDirectory(cluster.directory).renew_certificates()
+        wait_until(lambda: read_expiry_line() != first_line, "the node has the new expiry time", 30)
+
+
 def test_node_whose_certificate_expires_is_no_longer_ready():
     program = """
 import datetime, sys

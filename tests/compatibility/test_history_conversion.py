@@ -75,6 +75,13 @@ async def test_every_row_is_found_after_each_step_and_restart(tmp_path, monkeypa
     assert not any(tmp_path.glob("ledger-history/*.sqlite*"))
 
 
+async def test_conversion_ends_below_the_disk_reserve(tmp_path):
+    replica = open_replica(extract_ledger("0.4.0", tmp_path), 1)
+    while replica.database.history_maintenance.run_step(has_space=False):
+        pass
+    assert not any(tmp_path.glob("ledger-history/*.sqlite*"))
+
+
 async def test_damaged_row_is_converted_to_a_range_that_needs_repair(tmp_path):
     path = extract_ledger("0.4.0", tmp_path)
     damaged, intact, *_ = read_rows(path, f"uploads {CURRENT}", Upload)

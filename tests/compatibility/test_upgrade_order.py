@@ -1,6 +1,7 @@
 """A node converts nothing while a node of an earlier release runs."""
 
 import contextlib
+import os
 import shutil
 import socketserver
 import tarfile
@@ -61,6 +62,25 @@ def test_data_stays_unchanged_until_the_last_earlier_node_stops(tmp_path, releas
         cluster.start_node(0)
         for index in range(3):
             cluster.kill_node(index)
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.4.0", 9)])
+def test_node_converts_nothing_without_a_majority(cluster):
+    expected_files = list_files(cluster.get_data_directory(0))
+    cluster.start_node(0, wait=False)
+    wait_until(lambda: "upgrade_waiting_for_quorum" in cluster.get_log_tail(0), "the node waits", 60)
+    assert list_files(cluster.get_data_directory(0)) == expected_files
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.4.0", 1)])
+def test_upgrade_is_refused_without_the_space_for_the_history(cluster):
+    data_path = cluster.get_data_directory(0)
+    os.truncate(data_path / "ledger.sqlite", 4 * shutil.disk_usage(data_path).total)  # A sparse file.
+    cluster.start_node(0, wait=False)
+    wait_until(
+        lambda: not cluster.is_node_running(0) or (data_path / "ledger-history").exists(), "it exits", 60
+    )
+    assert "Nothing was changed" in cluster.get_log_tail(0)
 
 
 @pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])

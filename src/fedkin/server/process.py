@@ -21,14 +21,14 @@ from fedkin.cluster.membership.disk_identity import verify_disk_identity
 from fedkin.cluster.membership.log_directories import apply_saved_members, erase_data_directory
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.migrations.cluster.upgrade_check import wait_for_upgraded_peers
-from fedkin.migrations.server.space_check import check_upgrade_space
+from fedkin.migrations.server.space_check import check_local_space, check_upgrade_space
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.supervision import raise_unhandled_errors
 from fedkin.server.backup.service import run_backups
 from fedkin.server.http import serve_http
 from fedkin.server.http.start_up import answer_health_checks
 from fedkin.server.maintenance.unsynced_files import sync_data_directory
-from fedkin.server.monitoring.certificates import monitor_certificates
+from fedkin.server.monitoring.certificates import monitor_certificates, reload_etcd_expiry_times
 from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
 from fedkin.server.runtime.heap_prefault import prefault_heap
@@ -82,6 +82,7 @@ def _log_fatal_error(error: Exception) -> None:
 
 
 async def _serve_node(config: NodeConfig) -> None:
+    check_local_space(config)
     await wait_for_upgraded_peers(config)
     await check_upgrade_space(config)
     stop_event = asyncio.Event()
@@ -97,6 +98,7 @@ async def _serve_node(config: NodeConfig) -> None:
             run_backups(node),
             limit_gc_pauses(),
             monitor_certificates(node.expiry_times),
+            reload_etcd_expiry_times(config, node.expiry_times),
         )
         background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
         removal = tasks.create_task(node.logs.wait_until_unneeded())

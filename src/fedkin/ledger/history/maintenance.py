@@ -67,7 +67,7 @@ class HistoryMaintenance:
     ) -> bool:
         """Return whether there was work. Raises `OSError`, `sqlite3.Error` or `UnavailableError`.
 
-        Without `has_space`, only steps that bound the memory or remove rows are run. Without
+        Without `has_space`, only steps that bound the memory or lead to free space are run. Without
         `has_all_models`, no receipt is removed. `pause` is called often, unless the journal is far too large.
         """
         store = self._store
@@ -86,8 +86,8 @@ class HistoryMaintenance:
                     return True
             if has_space and self._merge_pieces(change):
                 return True
-            if has_space and change.view.earlier_history:
-                change.view.earlier_history.convert_rows(change)
+            if (earlier := change.view.earlier_history) and (has_space or earlier.can_use_reserve()):
+                earlier.convert_rows(change)
                 return True
             return False
 

@@ -1,4 +1,4 @@
-"""Keeps a node from converting the data of an earlier release while a node of another release runs.
+"""Keeps a node from converting the data of an earlier release until a majority has this release.
 
 A conversion cannot be undone, and nodes of different releases cannot talk to each other. So a node that
 converted its data among them could neither join them nor return to their release.
@@ -7,6 +7,7 @@ converted its data among them could neither join them nor return to their releas
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
+from typing import Literal
 
 import structlog
 
@@ -16,10 +17,11 @@ from fedkin.cluster.network.channel import ChannelGroup
 from fedkin.cluster.network.endpoint import HANDSHAKE_TIMEOUT_S, Endpoint
 from fedkin.cluster.network.frames import PROTOCOL_VERSION
 from fedkin.cluster.network.sockets import connect_to_peer
+from fedkin.ledger.placement.durability import get_quorum_size
 
 CHANNEL_NAME = "upgrade-check"
 """Its handshake shows that the peer has this node's protocol version. It carries no data."""
-_RETRY_INTERVAL_S = 1.0
+_RETRY_INTERVAL_S = 0.2
 
 _logger = structlog.get_logger()
 
@@ -33,7 +35,7 @@ async def wait_for_upgraded_peers(config: NodeConfig) -> None:
     if read_protocol_version(config) >= PROTOCOL_VERSION:
         return
     async with accept_waiting_peers(config) as endpoint:
-        await _wait_until_no_peer_blocks(config, endpoint)
+        await _wait_for_peers(config, endpoint)
 
 
 @asynccontextmanager
@@ -51,13 +53,21 @@ async def accept_waiting_peers(config: NodeConfig) -> AsyncIterator[Endpoint]:
             await asyncio.wait([accepting])
 
 
-async def _wait_until_no_peer_blocks(config: NodeConfig, endpoint: Endpoint) -> None:
+async def _wait_for_peers(config: NodeConfig, endpoint: Endpoint) -> None:
+    """A node that does not accept connections may be cut off, and still run the earlier release."""
     peer_indexes = [index for index in range(config.node_count) if index != config.node_index]
-    logged_indexes: list[int] = []
+    logged_indexes: list[int] | None = None
+    upgraded_indexes = {config.node_index}
     while True:
-        results = await asyncio.gather(*(_is_blocking(config, endpoint, index) for index in peer_indexes))
-        if not (indexes := [index for index, result in zip(peer_indexes, results, strict=True) if result]):
+        results = await asyncio.gather(*(_probe_peer(config, endpoint, index) for index in peer_indexes))
+        states = dict(zip(peer_indexes, results, strict=True))
+        upgraded_indexes.update(index for index in states if states[index] == "upgraded")
+        indexes = [index for index in states if states[index] == "blocking"]
+        if not indexes and len(upgraded_indexes) >= get_quorum_size(config.node_count):
             return
+        if not indexes and logged_indexes != []:
+            logged_indexes = []
+            _logger.info("upgrade_waiting_for_quorum")
         if indexes != logged_indexes:
             logged_indexes = indexes
             _logger.error(
@@ -71,17 +81,19 @@ async def _wait_until_no_peer_blocks(config: NodeConfig, endpoint: Endpoint) -> 
         await asyncio.sleep(_RETRY_INTERVAL_S)
 
 
-async def _is_blocking(config: NodeConfig, endpoint: Endpoint, node_index: int) -> bool:
-    """Whether the node accepts connections but completes no handshake, as releases 0.1.0 and 0.2.0 do."""
+async def _probe_peer(
+    config: NodeConfig, endpoint: Endpoint, node_index: int
+) -> Literal["absent", "blocking", "upgraded"]:
+    """`blocking`: the node accepts connections but completes no handshake, as earlier releases do."""
     member = config.members[node_index]
     try:
         (await asyncio.to_thread(connect_to_peer, member.host, member.peer_port, HANDSHAKE_TIMEOUT_S)).close()
     except OSError:
-        return False
+        return "absent"
     with closing(ChannelGroup()) as group:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 await asyncio.to_thread(endpoint.open_channel, node_index, CHANNEL_NAME, group)
         except OSError:
-            return True
-    return False
+            return "blocking"
+    return "upgraded"

@@ -1,5 +1,6 @@
 """Converts an earlier release's history to pieces, newest first. Each step commits its own progress."""
 
+import shutil
 from pathlib import Path
 
 from fedkin.ledger.history.rows import (
@@ -15,6 +16,8 @@ from fedkin.ledger.history.store import Change, View
 from fedkin.migrations.database.history_reader import ROWS_PER_QUERY, LegacyFile, LegacySource
 
 QUERIES_PER_STEP = 32
+MIN_FREE_BYTES = 64 * 2**20
+"""The conversion may use `disk_reserve_bytes`, since its end frees more, but leaves this for checkpoints."""
 
 
 class LegacyHistory:
@@ -30,6 +33,9 @@ class LegacyHistory:
         if not last_key or self._file.find_federation_id(view, view.policies[federation_id].name) is None:
             return []
         return [LegacySource(self._file, view, federation_id, table, last_key)]
+
+    def can_use_reserve(self) -> bool:
+        return shutil.disk_usage(self.path).free >= MIN_FREE_BYTES
 
     def convert_rows(self, change: Change) -> None:
         assert change.unconverted_rows

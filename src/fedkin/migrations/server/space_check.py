@@ -1,10 +1,12 @@
-"""Refuses the upgrade from a release before 0.3.0 on a node whose disk cannot hold the cluster's uploads.
+"""Refuses the upgrade of a node whose disk cannot hold the converted history, or the cluster's uploads.
 
-A node that was down or repairing has only some of them, so it also asks its peers.
+The uploads are converted from releases before 0.3.0. A node that was down or repairing has only some of
+them, so it also asks its peers.
 """
 
 import asyncio
 import functools
+import shutil
 import time
 from contextlib import closing
 
@@ -14,10 +16,14 @@ from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.member_state import read_protocol_version
 from fedkin.cluster.network.channel import Channel, ChannelGroup
 from fedkin.cluster.network.endpoint import HANDSHAKE_TIMEOUT_S, Endpoint
+from fedkin.cluster.network.frames import PROTOCOL_VERSION
 from fedkin.cluster.network.integer_replies import request_integer, send_integer
+from fedkin.ledger.database.damage import get_history_directory
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.migrations.cluster.upgrade_check import accept_waiting_peers
+from fedkin.migrations.database.history_conversion import MIN_FREE_BYTES
 from fedkin.migrations.server.old_segments import OldSegments
+from fedkin.protocol.errors import ConfigurationError
 
 SPACE_CHANNEL_NAME = "upgrade-space"
 _RETRY_INTERVAL_S = 0.2
@@ -31,19 +37,41 @@ def send_estimate(segments: OldSegments, channel: Channel) -> None:
     send_integer(channel, segments.estimate_required_bytes())
 
 
+def check_local_space(config: NodeConfig) -> None:
+    """Raises `ConfigurationError`. It changes no file, and needs no peer."""
+    if (config.data_path / "ledger.sqlite").exists():
+        _check_history_space(config)
+    if _has_old_segments(config):
+        (segments := OldSegments(config)).check_disk_space(segments.estimate_required_bytes())
+
+
 async def check_upgrade_space(config: NodeConfig) -> None:
     """Raises `ConfigurationError`. It changes no file, and waits until a quorum of nodes runs."""
-    has_ledger = (config.data_path / "ledger.sqlite").exists()
-    if not has_ledger or (config.data_path / "segments").exists():
+    if not _has_old_segments(config) or config.node_count == 1 or read_protocol_version(config):
         return
     segments = OldSegments(config)
-    segments.check_disk_space(segments.estimate_required_bytes())
-    if config.node_count == 1 or read_protocol_version(config):
-        return
     _logger.info("upgrade_waiting_for_quorum")
     async with accept_waiting_peers(config) as endpoint:
         endpoint.servers[SPACE_CHANNEL_NAME] = functools.partial(send_estimate, segments)
         segments.check_disk_space(max(await _collect_estimates(config, endpoint)))
+
+
+def _has_old_segments(config: NodeConfig) -> bool:
+    return (config.data_path / "ledger.sqlite").exists() and not (config.data_path / "segments").exists()
+
+
+def _check_history_space(config: NodeConfig) -> None:
+    """The converted history takes about a third of the earlier file, which is deleted only at the end."""
+    path = config.data_path / "ledger.sqlite"
+    if get_history_directory(path).exists() or read_protocol_version(config) >= PROTOCOL_VERSION:
+        return
+    free_bytes = shutil.disk_usage(config.data_path).free
+    required_bytes = path.stat().st_size // 2 + min(config.disk_reserve_bytes, MIN_FREE_BYTES)
+    if free_bytes < required_bytes:
+        raise ConfigurationError(
+            f"the upgrade of {path} needs {required_bytes:,} free bytes, but its disk has {free_bytes:,}. "
+            "Nothing was changed: add space, or shorten the retention with the earlier release"
+        )
 
 
 async def _collect_estimates(config: NodeConfig, endpoint: Endpoint) -> list[int]:
