@@ -18,7 +18,7 @@ from fedkin.cli import main
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.config import load_config
 from fedkin.cluster.network.tls import get_host_names
-from fedkin.cluster.provision import ClusterDirectory
+from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError
@@ -36,6 +36,17 @@ def run_command(*arguments, exit_code: int = 0) -> str:
 
 def read_host_names(directory: Path, node_index: int) -> list[str]:
     return get_host_names((directory / f"node-{node_index}" / "certificate.pem").read_text())
+
+
+def test_default_directory_is_refused_if_the_admin_file_names_another_cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in ("fedkin-cluster", "new"):
+        ClusterDirectory(Path(name)).create([create_member("a.example", 7400)], tls=True)
+    monkeypatch.setenv("FEDKIN_ADMIN_FILE", "new/admin.toml")
+    assert "name the cluster with --directory" in run_command("renew", exit_code=2)
+    assert "in new " in run_command("renew", "--directory", "new")
+    monkeypatch.setenv("FEDKIN_ADMIN_FILE", "fedkin-cluster/admin.toml")
+    assert "in fedkin-cluster " in run_command("renew")
 
 
 def test_init_turns_tls_on_and_keeps_secrets_private(tmp_path):

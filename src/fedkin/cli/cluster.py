@@ -15,7 +15,7 @@ from fedkin.cli.cluster_resize import resize_cluster
 from fedkin.cli.cluster_status import show_status
 from fedkin.cli.options.addresses import DEFAULT_PORT, parse_address
 from fedkin.cli.options.admin import print_table
-from fedkin.cli.options.cluster_directory import cluster_directory_option
+from fedkin.cli.options.cluster_directory import cluster_directory_option, new_cluster_directory_option
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH, FILE_PATH
 from fedkin.client.admin.local_files import copy_local_files
 from fedkin.cluster.config import is_loopback, load_config
@@ -57,7 +57,7 @@ command.add_command(export_to_kubernetes)
 
 @command.command("init")
 @click.argument("addresses", nargs=-1, required=True, metavar="HOST[:PORT][@ZONE]...")
-@cluster_directory_option
+@new_cluster_directory_option
 @click.option(
     "--data-directory",
     default="data",
@@ -218,7 +218,9 @@ def bootstrap_node(config_path: Path, founders_path: Path | None) -> None:
 def renew_certificates(directory: Path, extra_names: tuple[str, ...]) -> None:
     """Give every node a new key and certificate from the same CA. Clients need no change."""
     ClusterDirectory(directory).renew_certificates(extra_names)
-    click.echo("Renewed. Copy every node's .pem files to its host. Running nodes reload them.")
+    click.echo(
+        f"Renewed. Copy every node's .pem files in {directory} to its host. Running nodes reload them."
+    )
 
 
 @command.command("move")
@@ -242,7 +244,7 @@ def move_node(node_index: int, address: str, directory: Path) -> None:
     type=click.IntRange(1, MAX_NODE_COUNT),
     help="An odd number of nodes.  [default: as many as the directory holds, or 3]",
 )
-@cluster_directory_option
+@new_cluster_directory_option
 @click.option(
     "--port",
     type=click.IntRange(1, 65535),

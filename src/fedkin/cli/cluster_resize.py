@@ -18,6 +18,7 @@ from fedkin.protocol.members import Member
 from fedkin.protocol.resize import ResizeRequest, ResizeStatus
 
 _POLL_INTERVAL_S = 0.2
+_LOAD_BALANCER_TIMEOUT_S = 30.0
 _COUNT_INTERVAL_S = 5.0
 """The least time between two lines that differ only in the number of remaining uploads."""
 
@@ -99,7 +100,31 @@ def _begin_resize(admin: AdminClient, files: ClusterDirectory, requested: list[M
     if not (members := plan_members(status.members, requested, generation, down_nodes)):
         return status
     files.validate_members(members)
+    _verify_load_balancer(files, status.members, members)
     return admin.begin_resize(ResizeRequest(generation, members))
+
+
+def _verify_load_balancer(files: ClusterDirectory, current: list[Member], members: list[Member]) -> None:
+    """Before the last of the earliest machines leaves, the load balancer must reach one that stays."""
+    url = load_config(files.get_config_path(0)).public_endpoint
+    kept_generations = {
+        index: old.first_generation
+        for index, (old, new) in enumerate(zip(current, members, strict=False))
+        if old.first_generation == new.first_generation
+    }
+    if not url or min(kept_generations.values()) == min(each.first_generation for each in current):
+        return
+    deadline = time.monotonic() + _LOAD_BALANCER_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with AdminClient.from_file(files.admin_path) as admin:  # Each connection may reach another node.
+            if admin.get_resize_status().answering_node_index in (None, *kept_generations):
+                return
+        time.sleep(_POLL_INTERVAL_S)
+    addresses = " ".join(get_http_address(current[index]) for index in kept_generations)
+    raise click.ClickException(
+        f"the load balancer {url} has reached only machines that leave next. Make {addresses} its backends "
+        "instead of those, and repeat this command"
+    )
 
 
 def _print_new_nodes(files: ClusterDirectory, status: ResizeStatus) -> None:
@@ -107,6 +132,8 @@ def _print_new_nodes(files: ClusterDirectory, status: ResizeStatus) -> None:
         return
     rows = [(path.parent, get_http_address(status.target_members[index])) for index, path in paths.items()]
     print_table(["Copy this directory", "to this host"], rows)
+    if url := load_config(files.get_config_path(0)).public_endpoint:
+        click.echo(f"\nAdd these hosts to the load balancer {url} now. They pass its check once they serve.")
     click.echo(
         "\nThen, in that directory on each host, without a bootstrap:\n  fedkin serve --config node.toml\n"
     )

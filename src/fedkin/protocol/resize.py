@@ -33,3 +33,4 @@ class ResizeStatus(Struct, frozen=True):
     """None unless a resize is running. It can be cancelled until it is `sealed`."""
     target_members: list[Member] = []
     target_nodes: list[NodeProgress] = []
+    answering_node_index: int | None = None

@@ -27,6 +27,7 @@ def get_resize_status(context: NodeContext) -> ResizeStatus:
         cluster.resize.step if cluster.resize else None,
         target_members,
         [_get_progress(context, index) for index in range(len(target_members))],
+        context.config.node_index,
     )
 
 
