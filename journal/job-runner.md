@@ -26,4 +26,4 @@ An exception is kept with its job's key, logged once as `job_delayed` or `job_fa
 **Tests.** `tests/server/test_jobs.py` and `tests/replacement/test_completion.py`.
 
 **The elections that stay.** A step of a resize needs only a commit, which a node with a quorum can make. A second node with another view of the peers would suspend what the first has started.
-The trim of the log runs before a node serves, and the ledger does not show its progress.
+The trim of the log runs before a node serves, and the ledger does not show its progress. So the node of rank k repeats it every k minutes.

@@ -64,7 +64,12 @@ def wait_until_archived(cluster, node_index=0):
 
 
 def resume_federation(cluster, **options):
-    body = {"expected_generation": get_phase(cluster)["generation"], "takes_over": True, **options}
+    body = {
+        "expected_generation": get_phase(cluster)["generation"],
+        "takes_over": True,
+        "discards_training": False,
+        **options,
+    }
     return send_admin_request(cluster, "POST", "/take-over", body)
 
 

@@ -35,7 +35,7 @@ def restore_first_of_three_syncs(federation, path):
             transfer.back_up_federation(admin, federation.name, path)
             backup_state = copy_state(module)
     transfer.restore_federation(admin, path, replaces=True)
-    admin.resume_federation(federation.name, confirm=federation.name)
+    admin.resume_federation(federation.name, confirm=federation.name, keep_training=True)
     return module, backup_state, checkpoints
 
 
@@ -79,5 +79,5 @@ def test_restore_that_loses_no_upload_needs_no_argument(federation, tmp_path):
     admin = federation.cluster.admin
     transfer.back_up_federation(admin, federation.name, tmp_path / "backup")
     transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
-    admin.resume_federation(federation.name, confirm=federation.name)
+    admin.resume_federation(federation.name, confirm=federation.name, keep_training=True)
     assert_state(restart(federation), copy_state(module))

@@ -31,7 +31,9 @@ def test_replacing_restore_keeps_later_shapes_and_changes_no_version_0(
     shapes = admin.get_federation(name).list_shapes()
     for _ in range(2):  # The second backup has the clients that the first one lacks.
         assert "extend" not in run_command(single_node, "federation", "restore", str(path), "--replace")
-        run_command(single_node, "federation", "resume", name, "--take-over", "--confirm", name)
+        run_command(
+            single_node, "federation", "resume", name, "--keep-training", "--take-over", "--confirm", name
+        )
         assert admin.get_federation(name).list_shapes() == shapes
         for client_id, shape_index in shape_indexes.items():
             if client_id in "xyz":

@@ -634,7 +634,9 @@ def test_first_cycle_after_a_restore_shares_products(store):
     federation, admin = store.federation, store.federation.cluster.admin
     back_up_federation(admin, federation.name, store.directory / "backup")
     restore_federation(admin, store.directory / "backup", replaces=True)
-    admin.resume_federation(federation.name, confirm=federation.name, take_over=True, trust_credentials=True)
+    admin.resume_federation(
+        federation.name, confirm=federation.name, take_over=True, trust_credentials=True, keep_training=True
+    )
     store.run_command()
     assert not any("is lost" in warning for warning in store.read_report()["warnings"])
     upload = federation.get_upload(federation.get_status().highest_sequence)

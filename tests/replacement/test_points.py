@@ -166,3 +166,16 @@ async def test_floor_from_a_status_is_no_base_version_after_an_upgrade(cluster, 
     await fleet.clients[0].directory.update(version=3, version_digest=None, base_version=None)
     with pytest.raises(ModelReplacedError):
         cluster.create_client(name, "store-0").sync(fleet.train(fleet.models[0]))
+
+
+def test_client_that_has_lost_its_state_is_refused_once(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    with Client(fleet.clients[0].credentials, tmp_path / "first") as client:
+        with pytest.raises(ModelReplacedError):
+            client.sync(fleet.train(fleet.models[0]))
+        parameters = fleet.train(client.get_model())
+    with Client(fleet.clients[0].credentials, tmp_path / "second") as client:
+        client.sync(parameters)

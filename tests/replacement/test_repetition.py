@@ -1,5 +1,6 @@
 """A restore from a backup with models that a later rollback replaced repeats that rollback."""
 
+import functools
 import sys
 import time
 import zlib
@@ -8,14 +9,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fedkin import ModelReplacedError
+from fedkin.ledger.state import Federation, FederationDefinition
 from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import MAX_LOGGED_ROLLBACK_COUNT, LoggedRollback, list_missing_rollbacks
+from fedkin.server.replacement import scopes
 from fedkin.server.replacement.repetition import assign_clients
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.replacement.fleet import Fleet, list_contents
-from tests.transfer.commands import run_command
+from tests.transfer.commands import resume_federation, run_command
 
 
 def create_corrupt_backup(cluster, name, path):
@@ -30,7 +34,7 @@ def create_corrupt_backup(cluster, name, path):
 
 def restore_backup(cluster, name, path, *options):
     run_command(cluster, "federation", "restore", path, "--replace")
-    return run_command(cluster, "federation", "resume", name, "--take-over", "--confirm", name, *options)
+    return resume_federation(cluster, name, *options)
 
 
 @pytest.mark.parametrize("has_archive", [True, False])
@@ -152,15 +156,26 @@ def create_rollback(time_ms, point_time_ms, mask=b"\xff"):
     return LoggedRollback(str(time_ms), time_ms, 0, point_time_ms, None, False, zlib.compress(mask))
 
 
+def create_federation(client_ids):
+    federation = Federation(FederationDefinition("f", [], "", b""), FederationSettings())
+    for client_id in client_ids:
+        federation.add_client(str(client_id))
+    return federation
+
+
+def create_selector(client_count):
+    return functools.partial(scopes.select_clients, create_federation(range(client_count)))
+
+
 def test_each_client_gets_the_earliest_missing_rollback_that_is_not_undone():
     present, first = create_rollback(10, 5), create_rollback(30, 20, b"\xe0")
     undoing, later = create_rollback(40, 29, b"\x80"), create_rollback(50, 45, b"\x50")
-    assert assign_clients([present], [first, undoing, later], 10) == [
+    assert assign_clients([present], [first, undoing, later], create_selector(10)) == [
         (first, [1, 2]),
         (undoing, [0]),
         (later, [3]),
     ]
-    assert assign_clients([create_rollback(60, 20)], [first], 3) == []
+    assert assign_clients([create_rollback(60, 20)], [first], create_selector(3)) == []
 
 
 def test_rollback_that_a_full_log_has_dropped_is_not_missing():
@@ -170,4 +185,14 @@ def test_rollback_that_a_full_log_has_dropped_is_not_missing():
 
 def test_damaged_mask_is_a_clear_error():
     with pytest.raises(ConflictError, match="compressed_mask"):
-        assign_clients([], [LoggedRollback("id", 2, 0, 1, None, False, b"damaged")], 3)
+        assign_clients([], [LoggedRollback("id", 2, 0, 1, None, False, b"damaged")], create_selector(3))
+
+
+@pytest.mark.parametrize("client_ids", [None, ["b", "d"]])
+def test_rollback_covers_its_clients_in_another_order_of_enrollment(client_ids):
+    content = scopes.encode_scope(create_federation("abcd"), b"\x50", client_ids)
+    assert zlib.decompressobj().decompress(content, 2) == b"\x50", "release 0.5.0 reads it so"
+    rollback = LoggedRollback("id", 2, 0, 1, None, False, content)
+    assert scopes.select_clients(create_federation("abcde"), rollback).tolist() == [0, 1, 0, 1, 0]
+    is_covered = scopes.select_clients(create_federation("badc"), rollback).tolist()
+    assert is_covered == ([1, 0, 1, 0] if client_ids else [1, 1, 1, 1])

@@ -25,7 +25,7 @@ def test_lineage_that_expired_before_a_restore_is_not_the_initial_model(cluster,
     assert cluster.admin.plan_rollback(name, to_round=round_id).expired_ids == ["store-0"]
     run_command(cluster, "federation", "backup", name, tmp_path / "backup")
     run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace", input_text=f"{name}\n")
-    run_command(cluster, "federation", "resume", name, "--take-over", "--confirm", name)
+    run_command(cluster, "federation", "resume", name, "--keep-training", "--take-over", "--confirm", name)
 
     with pytest.raises(ExpiredError, match="nothing was changed"):
         fleet.roll_back(to_round=round_id)

@@ -58,7 +58,7 @@ def test_restore(cluster, name, tmp_path, source):
         )
     arguments = [tmp_path / "backup"] if source == "file" else ["--from-archive", name]
     run_command(cluster, "federation", "restore", *arguments, "--replace", input_text=f"{name}\n")
-    run_command(cluster, "federation", "resume", name, "--take-over", "--confirm", name)
+    run_command(cluster, "federation", "resume", name, "--keep-training", "--take-over", "--confirm", name)
     check_fleet(*state)
 
 
@@ -85,8 +85,10 @@ def test_restore_repeats_later_partitions_and_can_discard_later_training(
         cluster.admin.set_partition(name, ["store-2"], "canary")
 
         output = run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
-        run_command(cluster, *output.splitlines()[-1].partition("run: fedkin")[2].split(), "--confirm", name)
-        cluster.admin.resume_federation(name, confirm=name, take_over=True, trust_credentials=not has_archive)
+        assert "--discard-training" in output
+        cluster.admin.resume_federation(
+            name, confirm=name, take_over=True, discard_training=True, trust_credentials=not has_archive
+        )
 
         assert [each.partition for each in cluster.admin.list_clients(name)] == ["", "", "canary", "de"]
         fleet.run_rounds(1)
@@ -115,7 +117,9 @@ def test_version_floor_refuses_no_upload_after_a_restore_from_an_older_backup(
         run_command(
             cluster, "federation", "restore", tmp_path / "backup", "--replace", input_text=f"{name}\n"
         )
-        run_command(cluster, "federation", "resume", name, "--take-over", "--confirm", name)
+        run_command(
+            cluster, "federation", "resume", name, "--keep-training", "--take-over", "--confirm", name
+        )
         for client in fleet.clients[1:]:
             client.close()
         fleet.clients[1] = Client(credentials, tmp_path / "kept")

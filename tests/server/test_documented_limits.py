@@ -90,7 +90,7 @@ def test_status_after_a_restore_is_the_same_for_an_old_retry_and_a_new_upload(tm
         transfer.back_up_federation(cluster.admin, "f", tmp_path / "backup")
         send_uploads(client, [1, 2, 3])
         transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
-        cluster.admin.resume_federation("f", confirm="f", take_over=True)
+        cluster.admin.resume_federation("f", confirm="f", take_over=True, keep_training=True)
         for each in client, twin:
             send_uploads(each, [1])
         status, twin_status = (each.send("GET").json | {"client_id": ""} for each in (client, twin))

@@ -88,3 +88,8 @@ def test_unreadable_trim_bound_accepts_no_peer(tmp_path):
     assert trimming.read_trim_bound(tmp_path) == 0
     (tmp_path / "trim-bound.1").write_bytes(bytes(3))
     assert trimming.read_trim_bound(tmp_path) == 2**62
+
+
+async def test_second_node_trims_although_the_first_seems_healthy(list_trimmed_positions, monkeypatch):
+    monkeypatch.setattr(trimming, "_REPETITION_INTERVAL_S", 1e-9)
+    assert (await list_trimmed_positions(SERVING, 30))[-1] == 19

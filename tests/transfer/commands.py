@@ -38,8 +38,9 @@ def restart_nodes(cluster):
 
 
 def resume_federation(cluster, name, *options, exit_code=0):
-    """Unless it is a rehearsal, the operator states that any previous owner is stopped."""
+    """Unless it is a rehearsal, the operator states that any previous owner is stopped. Training is kept."""
     options += ("--take-over",) * ("--rehearsal" not in options)
+    options += ("--keep-training",) * ("--discard-training" not in options)
     return run_command(
         cluster, "federation", "resume", name, "--confirm", name, *options, exit_code=exit_code
     )

@@ -310,7 +310,9 @@ class Operator:
             self.change_credential(client_id)
         self.run_interrupted(
             self.production,
-            lambda admin: admin.resume_federation(NAME, confirm=NAME, take_over=True, **options),
+            lambda admin: admin.resume_federation(
+                NAME, confirm=NAME, take_over=True, keep_training=True, **options
+            ),
             b"POST",
         )
 

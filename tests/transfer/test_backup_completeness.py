@@ -205,7 +205,7 @@ def test_library_without_state_reuses_no_lost_sequence_after_an_old_retry(first,
         for sequence in (1, 2, 3):
             client.upload(create_parameters(sequence, size=4), key=f"key-{sequence}")
         transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
-        first.admin.resume_federation(name, confirm=name)
+        first.admin.resume_federation(name, confirm=name, keep_training=True)
         assert client.upload(create_parameters(1, size=4), key="key-1").sequence == 1
         assert client.get_status().highest_sequence == 1
     with Client(credentials, tmp_path / "empty") as client:
@@ -219,7 +219,7 @@ def test_status_keeps_a_floor_above_the_lost_sequences_after_an_old_retry(first,
     for sequence in (1, 2, 3):
         assert client.send("PUT", f"/uploads/{sequence}", body).status == 200
     transfer.restore_federation(first.admin, tmp_path / "backup", replaces=True)
-    first.admin.resume_federation(name, confirm=name)
+    first.admin.resume_federation(name, confirm=name, keep_training=True)
     assert client.send("PUT", "/uploads/1", body).status == 200
     assert (floor := client.send("GET").json.get("sequence_floor", 0)) >= 3
     assert client.send("PUT", f"/uploads/{floor + 1}", body).status == 200

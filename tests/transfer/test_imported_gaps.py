@@ -41,5 +41,5 @@ def transfer_federation(command, source, destination, name, directory):
         return destination
     transfer.back_up_federation(source.admin, name, directory / "backup")
     transfer.restore_federation(source.admin, directory / "backup", replaces=True)
-    source.admin.resume_federation(name, confirm=name)
+    source.admin.resume_federation(name, confirm=name, keep_training=True)
     return source

@@ -46,9 +46,9 @@ def test_restore_and_resume_are_finished_after_each_request(first, name, tmp_pat
         expected = {each.client_id: each.token_hash for each in admin.list_clients(federation)}
         with InterruptingAdmin(first, interrupt_after(request_count)) as interrupted, suppress(Interruption):
             transfer.restore_federation(interrupted, path, replaces=True)
-            interrupted.resume_federation(federation, confirm=federation, take_over=True)
+            interrupted.resume_federation(federation, confirm=federation, take_over=True, keep_training=True)
         transfer.restore_federation(admin, path, replaces=True)
-        admin.resume_federation(federation, confirm=federation, take_over=True)
+        admin.resume_federation(federation, confirm=federation, take_over=True, keep_training=True)
         assert {each.client_id: each.token_hash for each in admin.list_clients(federation)} == expected
         model = first.create_client(federation, "c").get_model()
         assert "a" not in [entry.client_id for entry in model.lineage]

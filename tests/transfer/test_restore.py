@@ -117,7 +117,9 @@ def test_restore_report_lists_a_skipped_sequence_that_was_used_after_the_backup(
         run_command(cluster, "federation", "backup", "chain", path)
         send_uploads(2, 4, 5)
         run_command(cluster, "federation", "restore", path, "--replace", input_text="chain\n")
-        run_command(cluster, "federation", "resume", "chain", "--take-over", "--confirm", "chain")
+        run_command(
+            cluster, "federation", "resume", "chain", "--take-over", "--keep-training", "--confirm", "chain"
+        )
         send_uploads(6)
         assert run_command(cluster, "federation", "restore-report", "chain").endswith(" 2, 4 to 5\n")
 
@@ -227,6 +229,7 @@ def test_upload_that_began_before_a_deletion_does_not_enter_the_restored_federat
                 "resume",
                 "chain",
                 "--take-over",
+                "--keep-training",
                 "--trust-credentials",
                 input_text="chain\n",
             )

@@ -125,7 +125,7 @@ def test_plain_http_needs_the_statement_that_changes_are_unknown(tmp_path):
         transfer.restore_federation(cluster.admin, site.backup_path, replaces=True)
         send_take_over(cluster).assert_error(409, "conflict", "no archive", "--trust-credentials")
         assert get_read_status(cluster, site.clients[0]) == 503
-        assert send_take_over(cluster, trusts_credentials=True).status == 200
+        assert send_take_over(cluster, trusts_credentials=True, discards_training=False).status == 200
 
 
 def test_take_over_without_an_archive_is_refused_while_the_replaced_cluster_serves(tmp_path):

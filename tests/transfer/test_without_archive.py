@@ -258,7 +258,7 @@ def test_restore_repeats_the_changes_of_every_admin_file_in_the_directory(
         for skipped_ids, has_upload in (["b"], True), ([], True):  # The second restore keeps that decision.
             transfer.restore_federation(admin, path, replaces=True)
             options = {"take_over": True, "trust_credentials": True, "skipped_erasure_ids": skipped_ids}
-            admin.resume_federation(name, confirm=name, **options)
+            admin.resume_federation(name, confirm=name, keep_training=True, **options)
             states = get_client_states(second, name)
             assert (states["a"], states["b"]) == ((None, True), (None, has_upload))
 
@@ -274,7 +274,7 @@ def test_revocation_before_a_resume_is_saved_unless_the_copy_becomes_a_rehearsal
             admin.resume_federation(name, confirm=name, rehearsal=True)
     with AdminClient.from_file(shutil.copy(first.admin_path, tmp_path)) as admin:
         transfer.restore_federation(admin, path, replaces=True)
-        admin.resume_federation(name, confirm=name, trust_credentials=True)
+        admin.resume_federation(name, confirm=name, trust_credentials=True, keep_training=True)
     assert bool(first.admin.find_client(name, "a").token_hash) == is_rehearsal
 
 
@@ -329,7 +329,9 @@ def test_federations_without_an_origin_can_share_an_admin_path(tmp_path):
         with AdminClient.from_file(shutil.copy(production.admin_path, tmp_path)) as admin:
             transfer.back_up_federation(admin, "chain", tmp_path / "backup")
             transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
-            admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
+            admin.resume_federation(
+                "chain", confirm="chain", take_over=True, trust_credentials=True, keep_training=True
+            )
         assert get_client_states(production, "chain") == expected
 
         # The last restore finds the revocation in the file of a cluster that is not the backup's.
@@ -338,7 +340,9 @@ def test_federations_without_an_origin_can_share_an_admin_path(tmp_path):
             cluster.admin.delete_federation("chain", confirm="chain")
             with AdminClient.from_file(shutil.copy(cluster.admin_path, tmp_path)) as admin:
                 transfer.restore_federation(admin, tmp_path / "backup")
-                admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
+                admin.resume_federation(
+                    "chain", confirm="chain", take_over=True, trust_credentials=True, keep_training=True
+                )
                 if cluster is staging:
                     admin.revoke_client("chain", "b")
         assert production.admin.find_client("chain", "b").token_hash is None

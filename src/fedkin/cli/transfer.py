@@ -1,7 +1,6 @@
 """The commands of `fedkin federation` that back up, restore and move a federation."""
 
 import sys
-from datetime import UTC, datetime
 from pathlib import Path
 
 import click
@@ -121,8 +120,8 @@ def restore_backup(
             )
         if replaces:
             click.echo(
-                "Clients will then upload their training since the backup. To refuse that, first run: "
-                f"fedkin federation rollback {name} --to {datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+                "The clients still hold their training since the backup. Add --keep-training to let them "
+                "upload it, or --discard-training to make them reload the backup's models."
             )
     _print_omissions(omissions)
     if omissions and not accept_missing:
@@ -194,7 +193,17 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
 @click.option(
     "--skip-rollbacks",
     is_flag=True,
-    help="Serve the backup's models, although a later rollback replaced them.",
+    help="Serve the backup's models and accept all training, although a later rollback replaced them.",
+)
+@click.option(
+    "--keep-training",
+    is_flag=True,
+    help="Accept what the clients have trained since the backup, as after a loss or damage.",
+)
+@click.option(
+    "--discard-training",
+    is_flag=True,
+    help="Refuse that training, as a rollback does. After 'restore --replace', one of the two is required.",
 )
 @click.option(
     "--change-log",
@@ -222,6 +231,8 @@ def resume_federation(
     undelete: bool,
     skipped_erasure_ids: tuple[str, ...],
     skip_rollbacks: bool,
+    keep_training: bool,
+    discard_training: bool,
     log_paths: tuple[Path, ...],
     branch_ids: tuple[str, ...],
 ) -> None:
@@ -258,6 +269,8 @@ def resume_federation(
         trust_credentials=trust_credentials,
         skipped_erasure_ids=skipped_erasure_ids,
         skip_rollbacks=skip_rollbacks,
+        keep_training=keep_training,
+        discard_training=discard_training,
         change_logs=[_read_changes(path, name, admin.get_phase(name).origin_id) for path in log_paths],
         accepted_branch_ids=branch_ids,
         confirm_changes=confirm_changes,
@@ -407,7 +420,7 @@ def _print_missing_changes(
     }.items():
         click.echo(f"  {text}: {', '.join(client_ids) or ('unknown' if missing.unknown_cause else 'none')}")
     for rollback in [] if skips_rollbacks else missing.rollbacks:
-        click.echo(f"  rolled back to: {format_time(rollback.point_time_ms / 1000)}")
+        click.echo(f"  rolled back to: {format_time(rollback.point_time_ms / 1000)}, so its clients reload")
     for key, value in missing.settings.items():
         click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
     if missing.extension_count:

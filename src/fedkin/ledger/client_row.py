@@ -89,6 +89,7 @@ class ClientQueries(CredentialFields):
         retired_token_prefixes: tuple[str, ...]
         erasure_base_version: int
         min_base_version: int
+        has_unread_rollback: bool
         replacements: tuple[Replacement, ...]
 
     @property
@@ -115,8 +116,15 @@ class ClientQueries(CredentialFields):
 
     def is_initial_version(self, version: int) -> bool:
         return version in (0, self.base_version, self.erasure_base_version) or any(
-            each.is_initial and each.version == version for each in self.replacements
+            each.is_initial
+            and (each.version == version or (each.is_exact and each.source_version == version))
+            for each in self.replacements
         )
+
+    @property
+    def has_copied_model(self) -> bool:
+        """Whether one of its versions is a copy with inputs, which is data also without an upload."""
+        return not all(each.is_initial for each in self.replacements)
 
     def find_replacement(self, version: int, inputs: Sequence[Upload]) -> Replacement | None:
         """Return the last one up to `version`, unless the version has a later upload of the client."""
@@ -126,7 +134,7 @@ class ClientQueries(CredentialFields):
 
     @property
     def first_unerased_version(self) -> int:
-        return (self.erasure_base_version or self.base_version) if self.erased_sequence else 0
+        return self.erasure_base_version or (self.base_version if self.erased_sequence else 0)
 
     def is_version_erased(self, version: int) -> bool:
         return version < self.first_unerased_version
@@ -136,7 +144,13 @@ class ClientQueries(CredentialFields):
 
     def get_status(self) -> ClientStatus:
         sequence, rollback_version = self.highest_sequence, 0 if self.is_fenced else self.min_base_version
-        status = ClientStatus(self.client_id, sequence, self.version, rollback_version=rollback_version)
+        status = ClientStatus(
+            self.client_id,
+            sequence,
+            self.version,
+            rollback_version=rollback_version,
+            has_unread_rollback=self.has_unread_rollback or self.is_fenced,
+        )
         if (mark := self.restore_mark) and mark.next_sequence is None:
             highest_sequence = max(mark.sequence_floor, sequence)
             return replace(status, highest_sequence=highest_sequence, restored_sequence=sequence)
@@ -174,7 +188,7 @@ class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     retired_token_prefixes: tuple[str, ...] = ()
     """The beginnings of its last token hashes before the present one."""
     erasure_base_version: int = 0
-    """The `base_version` from before a rollback or a lost upload raised it, which erases no lineage."""
+    """The `base_version` of the last erasure, unless that one still has it and `erased_sequence` is set."""
     max_late_sequence: int | None = None
     """Unused."""
     min_base_version: int = 0

@@ -272,7 +272,8 @@ class Federation:
         self.clients_by_index.append(client)
 
     def list_erased_clients(self) -> list[Client]:
-        return [self.clients_by_index[index] for index in sorted(self.table.erased_indexes)]
+        indexes = self.table.erased_indexes
+        return [each for each in self.clients_by_index if each.erasure_base_version or each.index in indexes]
 
 
 def get_expiry_interval_s(settings: FederationSettings) -> float:

@@ -154,7 +154,10 @@ class StateMachine:
             case IncarnationRecord():
                 return Outcome(nodes.apply_incarnation(state, record))
             case LevelRecord():
-                return Outcome(levels.apply_level(state.cluster, record))
+                if (verdict := levels.apply_level(state.cluster, record)) is Verdict.APPLIED:
+                    for federation in state.federations.values():
+                        erasure.complete_erasures(state, changes, federation)
+                return Outcome(verdict)
             case ResizeRecord():
                 return Outcome(resize.apply_resize(state.cluster, record))
             case ResizeStepRecord():
@@ -176,7 +179,10 @@ class StateMachine:
             case PartitionRecord():
                 return Outcome(replacement.apply_partitions(state, changes, record))
             case PhaseRecord():
-                return lifecycle.apply_phase(state, changes, record, format_version)
+                outcome = lifecycle.apply_phase(state, changes, record, format_version)
+                if outcome.verdict is Verdict.APPLIED and record.federation in state.federations:
+                    erasure.complete_erasures(state, changes, state.federations[record.federation])
+                return outcome
             case CopiedDiskRecord():
                 return Outcome(lifecycle.apply_copied_disk(state, changes, record, format_version))
             case ImportUploadsRecord():

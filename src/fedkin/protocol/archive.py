@@ -187,6 +187,8 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """Rollbacks that the sender knows of, in addition to the archive's."""
     skips_rollbacks: bool = False
     """Keep the backup's models, although a later rollback replaced them."""
+    discards_training: bool | None = None
+    """Whether to refuse the clients' training since the backup. It must be set after a replacement."""
     takes_over: bool = False
     """State that the plan's `other_owner` is stopped for good."""
     confirmed_erasure_ids: list[str] = []

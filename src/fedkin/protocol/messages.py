@@ -159,6 +159,8 @@ class ClientStatus(Struct, frozen=True, omit_defaults=True):
     lost. An upload may be an old retry, so a client without state continues above this too."""
     rollback_version: int = 0
     """The version that the client's last rollback has assigned, or 0."""
+    has_unread_rollback: bool = False
+    """Whether no process of the client has read that version or a later one."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):

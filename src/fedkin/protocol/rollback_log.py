@@ -22,7 +22,10 @@ class LoggedRollback(Struct, frozen=True, forbid_unknown_fields=True):
     """None if the target was a time."""
     allows_expired: bool
     compressed_mask: bytes
-    """A zlib stream of one bit for each client index, the highest bit of a byte first."""
+    """A zlib stream of one bit for each client index, the highest bit of a byte first.
+
+    After it follows the `RollbackScope` of `fedkin.server.replacement.scopes`, unless release 0.5.0 wrote it.
+    """
     history_id: Annotated[str, Meta(max_length=256)] = ""
     kept_round_id: _Counter = 0
     """The last round of `history_id` that it keeps."""
@@ -44,14 +47,3 @@ def list_missing_rollbacks(
 ) -> list[LoggedRollback]:
     """Return those of `logs` that a federation with the log `present` lacks."""
     return [each for each in merge_rollbacks(present, *logs) if each not in present]
-
-
-def is_point_before(rollback: LoggedRollback, history_id: str, round_id: int, time_s: float) -> bool:
-    """Whether a backup of that history, round and time can have models that `rollback` replaced.
-
-    A restore uses round ids again, so across histories the times must agree too.
-    """
-    if history_id and rollback.history_id == history_id and rollback.kept_round_id < round_id:
-        return True
-    is_earlier_round = rollback.point_round_id is None or rollback.point_round_id < round_id
-    return is_earlier_round and rollback.point_time_ms <= 1000 * time_s

@@ -277,6 +277,8 @@ class AdminClient(TokenApi, ReplacementApi):
         skipped_erasure_ids: Collection[str] = (),
         confirmed_erasure_ids: Collection[str] | None = (),
         skip_rollbacks: bool = False,
+        keep_training: bool = False,
+        discard_training: bool = False,
         change_logs: Sequence[ChangeLog] = (),
         accepted_branch_ids: Collection[str] = (),
         confirm_changes: Callable[[MissingChanges, bool], None] = lambda missing, is_permitted: None,
@@ -287,8 +289,11 @@ class AdminClient(TokenApi, ReplacementApi):
         `take_over`), if it was deleted (unless `undelete`), or if changes may be unknown (unless
         `trust_credentials`). A `rehearsal` instead detaches this copy. If another cluster took it from this
         one, each of that cluster's erasures must be in `skipped_erasure_ids` or in `confirmed_erasure_ids`,
-        where None stands for all. `accept_missing` accepts the latest uploads that a damaged backup lacked.
+        where None stands for all. A restore that has replaced the federation needs `keep_training` or
+        `discard_training`. `accept_missing` accepts the latest uploads that a damaged backup lacked.
         """
+        if keep_training and discard_training:
+            raise InvalidRequestError("--keep-training and --discard-training exclude each other")
         if take_over and rehearsal:
             raise InvalidRequestError("--take-over and --rehearsal exclude each other")
         if confirm != name:
@@ -305,6 +310,7 @@ class AdminClient(TokenApi, ReplacementApi):
             accepted_branch_ids,
             skip_rollbacks,
             takes_over=take_over,
+            discards_training=discard_training if keep_training or discard_training else None,
             confirmed_erasure_ids=confirmed_erasure_ids,
             accepts_missing=accept_missing,
         ).resume_federation(confirm_changes)

@@ -8,9 +8,9 @@ import msgspec
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.messages import FederationSettings
-from fedkin.protocol.rollback_log import LoggedRollback, is_point_before, list_missing_rollbacks
+from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
 from fedkin.protocol.take_over import describe_unknown_changes
-from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_backup_history_id
+from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus
 
 
 @dataclass
@@ -84,11 +84,9 @@ class MissingChanges:
 
     @property
     def rollbacks(self) -> list[LoggedRollback]:
-        """The later rollbacks to a point before the backup."""
+        """The rollbacks that the backup lacks."""
         archived = self.plan.head.rollback_log if self.plan.head else []
-        missing = list_missing_rollbacks(self.status.rollback_log, archived, self.local.rollback_log)
-        backup = get_backup_history_id(self.status.source_id), self.report.round_id, self.report.time_s
-        return [each for each in missing if is_point_before(each, *backup)]
+        return list_missing_rollbacks(self.status.rollback_log, archived, self.local.rollback_log)
 
     def compute_counter_floor(self, time_s: float) -> int:
         """Return a number above every version that the backup, the files or the clock's `time_s` know of."""

@@ -40,6 +40,7 @@ class Resumption:
     takes_over: bool = False
     confirmed_erasure_ids: Collection[str] | None = ()
     """None if `confirm_changes` asks for each."""
+    discards_training: bool | None = None
     accepts_missing: bool = False
 
     def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
@@ -58,7 +59,8 @@ class Resumption:
             raise
         confirm_changes(missing, True)
         self._repeat_local_changes(missing)
-        dependent_ids = self._take_over_federation(request, bool(missing.rollbacks)).dependent_ids
+        has_rollbacks = bool(missing.rollbacks or missing.status.rollback_log or self.discards_training)
+        dependent_ids = self._take_over_federation(request, has_rollbacks).dependent_ids
         self.files.save_resumption(self.name, missing.status)
         self.admin.rebuild_models(self.name, dependent_ids)
 
@@ -77,6 +79,7 @@ class Resumption:
             missing.compute_counter_floor(time.time()),
             missing.local.rollback_log,
             self.skips_rollbacks,
+            discards_training=self.discards_training,
             takes_over=self.takes_over and bool(missing.plan.other_owner),
             confirmed_erasure_ids=confirmed_ids,
             accepts_missing=self.accepts_missing,

@@ -91,6 +91,8 @@ class ClusterReader:
             changes |= {"version": status.version, "version_digest": None}
         if status.rollback_version > state.rollback_version:
             changes["rollback_version"] = status.rollback_version
+        if status.has_unread_rollback and state.base_version is None:
+            changes["base_version"] = 0  # Without its state, a caller may still hold a replaced model.
         await self.directory.update(**changes)
         self.directory.confirm()
         self._is_reconciled = True

@@ -9,6 +9,7 @@ from fedkin.ledger.records import (
     Record,
     TokenRevocationRecord,
 )
+from fedkin.ledger.rules.erasure import has_erasable_data
 from fedkin.ledger.state import LedgerState
 
 
@@ -20,7 +21,7 @@ def can_end_access(state: LedgerState, record: Record) -> bool:
         return False
     if isinstance(record, ErasureRecord):
         client = federation.clients.get(record.client_id)
-        return bool(client and (client.token_hash or client.highest_sequence > client.erased_sequence))
+        return bool(client and (client.token_hash or has_erasable_data(state, client)))
     return any(
         federation.get_credential(change.client_id).token_hash not in (None, change.token_hash)
         for change in record.changes

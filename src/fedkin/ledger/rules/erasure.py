@@ -20,7 +20,7 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     federation = state.federations.get(record.federation)
     if not federation or not (client := federation.clients.get(record.client_id)):
         return Outcome(Verdict.UNKNOWN_TARGET)
-    has_data = client.highest_sequence > client.erased_sequence
+    has_data = has_erasable_data(state, client)
     if record.expected_generation != client.credential_generation or not (has_data or record.time_ms):
         return Outcome(Verdict.PREDECESSOR_CHANGED)
     if not lifecycle.accepts_changes(federation):
@@ -35,15 +35,48 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
         if record.history:  # Since release 0.4.0. A refused upload may have left fragments.
             state.cluster.erasure_count += 1
         return Outcome(Verdict.APPLIED)
-    client.erased_sequence, client.base_version = client.highest_sequence, client.version + 1
-    client.used_sequences, client.erasure_base_version = (1, client.erased_sequence + 1), 0
-    client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
-    client.replacements, client.replaced_upload_id = (), 0
-    record_erasure(state, changes, federation, client)
+    _clear_client(state, changes, federation, client)
 
     federation.lifecycle.erased_upload_ids += record.upload_ids
     _mark_dependent_clients(state, changes, federation, record.upload_ids)
     return Outcome(Verdict.APPLIED)
+
+
+def has_erasable_data(state: LedgerState, client: Client) -> bool:
+    has_upload = client.highest_sequence > client.erased_sequence
+    return has_upload or (state.cluster.level >= 2 and client.has_copied_model)
+
+
+def complete_erasures(state: LedgerState, changes: Changes, federation: Federation) -> None:
+    """Erase the copied models that an erasure at level 1 has left. Their clients keep their credentials.
+
+    Call it after each change of the level or of the phase.
+    """
+    if state.cluster.level < 2 or not lifecycle.accepts_changes(federation):
+        return
+    for client in federation.clients_by_index:
+        if (
+            client.erased_time_ms
+            and client.has_copied_model
+            and client.highest_sequence == client.erased_sequence
+            and not any(
+                each.kind == "like" and each.time_ms > client.erased_time_ms for each in client.replacements
+            )
+        ):
+            _clear_client(state, changes, federation, client)
+            changes.mark_client_changed(federation, client, state.cluster.position)
+            changes.federation_names.add(federation.name)
+
+
+def _clear_client(state: LedgerState, changes: Changes, federation: Federation, client: Client) -> None:
+    client.erased_sequence, client.base_version = client.highest_sequence, client.version + 1
+    if client.erased_sequence:
+        client.used_sequences, client.erasure_base_version = (1, client.erased_sequence + 1), 0
+    else:
+        client.erasure_base_version = client.base_version
+    client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
+    client.replacements, client.replaced_upload_id = (), 0
+    record_erasure(state, changes, federation, client)
 
 
 def apply_erased_inputs(state: LedgerState, changes: Changes, record: ErasedInputsRecord) -> Verdict:

@@ -183,12 +183,13 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
             client = federation.add_client(row.client_id)
         elif row.changed_round_id <= (client := federation.clients_by_index[row.index]).changed_round_id:
             continue
-        erased_sequence = client.erased_sequence
+        erased_sequence, first_version = client.erased_sequence, client.first_unerased_version
         client.set_row(row)
         changes.clients[federation.name, client.index] = client
         lifecycle.credential_time_ms = max(lifecycle.credential_time_ms, client.credential_time_ms)
         progress.is_complete = False
-        if client.erased_sequence > erased_sequence:
+        has_erased_copy = state.cluster.level >= 2 and client.erasure_base_version > first_version
+        if client.erased_sequence > erased_sequence or has_erased_copy:
             record_erasure(state, changes, federation, client)
     return Verdict.APPLIED
 

@@ -345,5 +345,5 @@ def _find_erasures(client_rows: list[bytes]) -> dict[str, tuple[int, int]]:
     return {
         each.client_id: (each.erased_sequence, each.first_unerased_version)
         for each in clients
-        if each.erased_sequence
+        if each.erased_sequence or each.first_unerased_version
     }

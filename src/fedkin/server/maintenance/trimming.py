@@ -5,6 +5,8 @@ own. See journal/bugs/peer-behind-the-trim-point-counts-as-whole.md.
 """
 
 import asyncio
+import math
+import time
 from collections import deque
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +20,7 @@ from fedkin.server.state.context import NodeContext
 
 TRIM_INTERVAL_S = 5.0
 _POLL_INTERVAL_S = 0.5
+_REPETITION_INTERVAL_S = 60.0
 _BOUND_FILE_NAME = "trim-bound.1"
 """The 1 is the format version."""
 # The log waits this many trims for a lagging node, which needs a snapshot after that.
@@ -81,19 +84,24 @@ class LogTrimmer:
                     self.permitted_position = position
 
     async def _trim_log(self) -> None:
-        """The first node that has joined does it, and preferably one with a quorum."""
-        context, trimmed_position = self._context, 0
+        """The ledger does not show a trim, so the node of rank k repeats it after every k intervals."""
+        context, trimmed_position, trimmed_at = self._context, 0, time.monotonic()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             statuses = self._list_statuses()
             position = get_quorum_value(
                 min(each.permitted_trim_position, each.synced_position) * each.has_joined for each in statuses
             )
-            ranks = [(not each.has_joined, not each.has_quorum) for each in statuses]
-            if position > trimmed_position and ranks.index(min(ranks)) == context.config.node_index:
+            keys = sorted(
+                (not each.has_joined, not each.has_quorum, index) for index, each in enumerate(statuses)
+            )
+            rank = next(
+                (rank for rank, key in enumerate(keys) if key[2] == context.config.node_index), math.inf
+            )
+            if position > trimmed_position and time.monotonic() >= trimmed_at + rank * _REPETITION_INTERVAL_S:
                 with suppress(LogUnavailableError):
                     await context.ledger.log.trim(position)
-                    trimmed_position = position
+                    trimmed_position, trimmed_at = position, time.monotonic()
 
     def _list_statuses(self) -> list[PeerStatus]:
         peers = self._context.peers

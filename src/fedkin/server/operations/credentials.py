@@ -79,6 +79,16 @@ class CredentialService:
 
     async def erase_client(self, name: str, client_id: str, precondition: Precondition) -> list[str]:
         """Revoke the client and erase its data. Return the clients whose models have an erased input."""
+        dependent_ids = await self._erase_client(name, client_id, precondition)
+        client = self._context.registry.get_runtime(name).federation.clients.get(client_id)
+        if client and client.has_copied_model and self._context.state.cluster.level < 2:
+            raise ConflictError(
+                f"client {client_id!r} is revoked, but its copied model stays until 'fedkin cluster "
+                "finalize', which completes this erasure. Do not readmit it before"
+            )
+        return dependent_ids
+
+    async def _erase_client(self, name: str, client_id: str, precondition: Precondition) -> list[str]:
         federation, client = await self._read_client(name, client_id, precondition)
         history, generation = federation.lifecycle.history_key, client.credential_generation
         is_readmitted = client.token_hash or client.highest_sequence > client.erased_sequence

@@ -1,76 +1,124 @@
-"""Repeats in a suspended federation the rollbacks that its backup lacks."""
+"""Repeats in a suspended federation the rollbacks that its backup lacks, and refuses replaced training."""
 
 import asyncio
 import secrets
 import time
-import zlib
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.ledger.records import RollbackLogRecord
-from fedkin.ledger.state import Federation
-from fedkin.protocol.errors import ConflictError, ExpiredError, UnavailableError
+from fedkin.ledger.state import Client, Federation
+from fedkin.protocol.archive import TakeOverRequest
+from fedkin.protocol.errors import ConflictError, ExpiredError, InvalidRequestError, UnavailableError
 from fedkin.protocol.replacement import RollbackRequest, RollbackTarget
-from fedkin.protocol.rollback_log import LoggedRollback, is_point_before, merge_rollbacks
-from fedkin.protocol.transfer import get_backup_history_id
+from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks, merge_rollbacks
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.replacement import scopes
 from fedkin.server.replacement.rollbacks import RollbackService
 from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_history_id, get_time_ms
 
 _COMPLETION_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.1
+_MAX_CLOCK_LEAD_MS = 100 * 365 * 86_400_000
 
 
 class RollbackRepeater:
     def __init__(self, context: NodeContext, admin: AdminService) -> None:
-        self._admin = admin
+        self._context, self._admin = context, admin
         self._rollbacks = RollbackService(context, admin)
 
-    async def repeat_rollbacks(
-        self, name: str, missing: list[LoggedRollback], precondition: Precondition
+    async def prepare_models(
+        self,
+        federation: Federation,
+        archived: list[LoggedRollback],
+        request: TakeOverRequest,
+        precondition: Precondition,
     ) -> None:
-        """Raises `UnavailableError` while one is unfinished. Another call continues."""
-        federation = await self._admin.read_federation(name)
-        imported = federation.lifecycle.imported
-        history_id = get_backup_history_id(imported.source_id if imported else None)
-        restore_point = federation.lifecycle.restore_point or (0, 0.0)
-        for rollback, indexes in assign_clients(
-            federation.lifecycle.rollback_log, missing, len(federation.clients)
-        ):
-            if is_point_before(rollback, history_id, *restore_point):
-                await self._wait_for_completion(name)
-                await self._start_rollback(federation, rollback, indexes, precondition)
-                await self._wait_for_completion(name)
+        """Call it once the federation has all its clients.
 
-    async def log_rollbacks(self, federation: Federation, missing: list[LoggedRollback]) -> None:
-        """One record for each, since their masks together may exceed an entry."""
+        Raises `UnavailableError` while a rollback is unfinished. Another call continues.
+        """
+        _check_log(federation, request.rollback_log)
+        missing = list_missing_rollbacks(federation.lifecycle.rollback_log, archived, request.rollback_log)
+        if missing or request.discards_training or self._has_discarded_training(federation):
+            await self._wait_for_completion(federation.name)
+        assignments = assign_clients(
+            federation.lifecycle.rollback_log,
+            [] if request.skips_rollbacks else missing,
+            lambda rollback: scopes.select_clients(federation, rollback),
+        )
+        covered_indexes = {index for _, indexes in assignments for index in indexes}
+        if not self._has_discarded_training(federation):
+            _check_training_statement(federation, request, covered_indexes)
+        for rollback, indexes in assignments:
+            clients = [federation.clients_by_index[index] for index in indexes]
+            if target := _find_target(federation, rollback):
+                await self._roll_back(federation, target, clients, precondition, rollback.allows_expired)
+            else:  # The backup has none of the replaced models, but a client may still train from one.
+                await self._refuse_training(federation, clients, precondition)
+        # One record for each, since together they may exceed an entry.
         for rollback in reversed(missing):  # An interruption must not leave an undone rollback as the last.
             await self._admin.commit_record(
                 RollbackLogRecord(federation.name, federation.lifecycle.history_key, rollback)
             )
+        if self._has_discarded_training(federation):  # Clients have been enrolled since.
+            await self._refuse_training(federation, federation.clients_by_index, precondition)
+        elif request.discards_training:
+            await self._start_rollback(federation, self._get_present(federation), True, precondition, False)
+
+    def _has_discarded_training(self, federation: Federation) -> bool:
+        """Whether all clients were rolled back during the present suspension."""
+        history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
+        log = (each for each in federation.lifecycle.rollback_log if each.history_id == history_id)
+        return any((scope := scopes.decode_scope(each)[1]) and scope.covers_all for each in log)
+
+    def _get_present(self, federation: Federation) -> RollbackTarget:
+        return RollbackTarget(federation.get_round_id(self._context.state.cluster.position))
+
+    async def _refuse_training(
+        self, federation: Federation, clients: list[Client], precondition: Precondition
+    ) -> None:
+        """Copy the current model of those that were not rolled back since the restore."""
+        clients = [client for client in clients if not _is_rolled_back(federation, client)]
+        await self._roll_back(federation, self._get_present(federation), clients, precondition, True)
+
+    async def _roll_back(
+        self,
+        federation: Federation,
+        target: RollbackTarget,
+        clients: list[Client],
+        precondition: Precondition,
+        allows_expired: bool,
+    ) -> None:
+        if clients:
+            target = RollbackTarget(target.round_id, target.time_s, [each.client_id for each in clients])
+            await self._start_rollback(federation, target, allows_expired, precondition, True)
 
     async def _start_rollback(
-        self, federation: Federation, rollback: LoggedRollback, indexes: list[int], precondition: Precondition
+        self,
+        federation: Federation,
+        target: RollbackTarget,
+        allows_expired: bool,
+        precondition: Precondition,
+        is_repeated: bool,
     ) -> None:
-        round_id, status = rollback.point_round_id, await self._rollbacks.get_status(federation.name)
-        target = RollbackTarget(
-            round_id,
-            rollback.point_time_ms / 1000 if round_id is None else None,
-            [federation.clients_by_index[index].client_id for index in indexes],
-        )
+        name, status = federation.name, await self._rollbacks.get_status(federation.name)
         request = RollbackRequest(
-            target, status.history_id, status.generation, secrets.token_hex(16), rollback.allows_expired
+            target, status.history_id, status.generation, secrets.token_hex(16), allows_expired
         )
         try:
-            await self._rollbacks.start_rollback(federation.name, request, precondition, is_repeated=True)
+            await self._rollbacks.start_rollback(name, request, precondition, is_repeated=is_repeated)
         except ExpiredError as error:
             raise ConflictError(
-                f"federation {federation.name!r} stays suspended, because its backup has models that a later "
+                f"federation {name!r} stays suspended, because its backup has models that a later "
                 f"rollback replaced, and inputs of the earlier models have expired. Run 'fedkin federation "
                 "rollback' with --allow-expired, or pass --skip-rollbacks to serve the backup's models"
             ) from error
+        await self._wait_for_completion(name)
 
     async def _wait_for_completion(self, name: str) -> None:
         deadline = time.monotonic() + _COMPLETION_TIMEOUT_S
@@ -81,16 +129,20 @@ class RollbackRepeater:
 
 
 def assign_clients(
-    present: list[LoggedRollback], missing: list[LoggedRollback], client_count: int
+    present: list[LoggedRollback],
+    missing: list[LoggedRollback],
+    select_clients: Callable[[LoggedRollback], NDArray[np.bool_]],
 ) -> list[tuple[LoggedRollback, list[int]]]:
     """Return those of `missing` that decide a client's model, each with the indexes of those clients.
 
     A rollback to a point before an earlier rollback undoes that one, so the log is read backward.
     """
-    kept_times_ms = np.full(client_count, np.iinfo(np.int64).max)
-    choices = np.full(client_count, -1)
+    if not missing:
+        return []
+    choices = np.full(len(select_clients(missing[0])), -1)
+    kept_times_ms = np.full(len(choices), np.iinfo(np.int64).max)
     for rollback in reversed(merge_rollbacks(present, missing)):
-        is_affected = _decode_mask(rollback, client_count) & (rollback.time_ms <= kept_times_ms)
+        is_affected = select_clients(rollback) & (rollback.time_ms <= kept_times_ms)
         kept_times_ms[is_affected] = rollback.point_time_ms
         if rollback in missing:
             choices[is_affected] = missing.index(rollback)
@@ -101,11 +153,54 @@ def assign_clients(
     ]
 
 
-def _decode_mask(rollback: LoggedRollback, client_count: int) -> NDArray[np.bool_]:
-    try:
-        mask = zlib.decompressobj().decompress(rollback.compressed_mask, client_count // 8 + 1)
-    except zlib.error as error:
+def _is_rolled_back(federation: Federation, client: Client) -> bool:
+    """Whether a rollback since the restore refuses the client's training."""
+    round_id, _ = federation.lifecycle.restore_point or (0, 0.0)
+    return any(each.kind == "rollback" and each.round_id > round_id for each in client.replacements)
+
+
+def _find_target(federation: Federation, rollback: LoggedRollback) -> RollbackTarget | None:
+    """Return the point of `rollback`, if the restored state can have models that it replaced.
+
+    Rounds decide. Times can only add a repetition, as for a rollback on another branch of the history.
+    """
+    round_id, (_, scope) = scopes.find_replaced_round(federation, rollback), scopes.decode_scope(rollback)
+    if round_id is not None and scope:
+        return RollbackTarget(round_id)
+    restored_round_id, restored_time_s = federation.lifecycle.restore_point or (0, 0.0)
+    is_earlier_round = rollback.point_round_id is None or rollback.point_round_id < restored_round_id
+    if round_id is None and not (is_earlier_round and rollback.point_time_ms <= 1000 * restored_time_s):
+        return None
+    if rollback.point_round_id is None:
+        return RollbackTarget(time_s=rollback.point_time_ms / 1000)
+    return RollbackTarget(rollback.point_round_id)
+
+
+def _check_training_statement(federation: Federation, request: TakeOverRequest, indexes: set[int]) -> None:
+    """Repairing damage and undoing training need opposite answers. `indexes` are refused in any case."""
+    lifecycle = federation.lifecycle
+    has_replaced = lifecycle.is_name_reused and lifecycle.generation == 1 and not request.undeletes
+    if (
+        has_replaced
+        and request.discards_training is None
+        and not (request.is_rehearsal or lifecycle.is_rehearsal)
+        and not all(
+            each.index in indexes or _is_rolled_back(federation, each)
+            for each in scopes.list_earlier_clients(federation)
+        )
+    ):
         raise ConflictError(
-            f"compressed_mask of the rollback {rollback.request_id!r} is damaged: pass --skip-rollbacks"
-        ) from error
-    return np.unpackbits(np.frombuffer(mask or b"\0", np.uint8), count=client_count).astype(bool)
+            f"federation {federation.name!r} stays suspended, because it has replaced a later state, whose "
+            "training the clients still hold. After a loss or damage, pass --keep-training to let them "
+            "upload it. To undo bad training, pass --discard-training, and they reload the backup's models"
+        )
+
+
+def _check_log(federation: Federation, log: list[LoggedRollback]) -> None:
+    """Every later record of the archive has the log, and every later rollback a later time."""
+    max_bytes = scopes.get_max_mask_bytes(federation)
+    for rollback in log:
+        if (size_bytes := len(rollback.compressed_mask)) > max_bytes:
+            raise InvalidRequestError(f"a compressed_mask has {size_bytes:,} bytes, above {max_bytes:,}")
+        if rollback.time_ms > get_time_ms() + _MAX_CLOCK_LEAD_MS:
+            raise InvalidRequestError(f"the time_ms {rollback.time_ms} of a rollback is far in the future")

@@ -1,7 +1,6 @@
 """Plans and starts a rollback. `fedkin.server.replacement.driver` completes it."""
 
 import asyncio
-import zlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -24,6 +23,7 @@ from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.replacement.copies import CopyPlan, plan_copy
 from fedkin.server.replacement.points import PointFinder
+from fedkin.server.replacement.scopes import encode_scope
 from fedkin.server.replacement.sources import Source, add_unblended_uploads, find_inputs, find_sources
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_history_id, get_time_ms
@@ -88,17 +88,17 @@ class RollbackService:
                 raise ConflictError(f"another rollback of federation {name!r} is not finished")
             history = federation.lifecycle.history_key
             plan, point, (sources, uploads) = await self._create_plan(federation, request.target)
-            if is_repeated:  # After a concurrent resumption, `sources` can have clients with new uploads.
-                check_generation(
-                    f"the phase of federation {name!r}",
-                    federation.lifecycle.generation,
-                    precondition.generation,
-                )
+            # After a concurrent resumption, `sources` can have clients with new uploads.
+            check_generation(
+                f"the phase of federation {name!r}", federation.lifecycle.generation, precondition.generation
+            )
             mask = np.zeros(len(federation.clients), bool)
             mask[[source.client.index for source in sources]] = True
             client_mask = np.packbits(mask).tobytes()
+            # One that changes nothing must not displace others. In a suspension it also covers later clients.
+            is_logged = not is_repeated and (sources or federation.lifecycle.phase == "suspended")
             logged = (
-                None if is_repeated else await self._create_log_entry(federation, request, point, client_mask)
+                await self._create_log_entry(federation, request, point, client_mask) if is_logged else None
             )
             while True:
                 if not request.allows_expired and (
@@ -128,21 +128,26 @@ class RollbackService:
         self, federation: Federation, request: RollbackRequest, point: RollbackPoint, client_mask: bytes
     ) -> LoggedRollback:
         log, point_time_ms = federation.lifecycle.rollback_log, point.time_ms
-        if request.target.round_id is not None:
+        time_ms = max([get_time_ms(), *(each.time_ms + 1 for each in log)])
+        if request.target.round_id is not None and _is_restored_state(federation, point.round_id):
+            point_time_ms = time_ms  # It undoes none of the rollbacks that the backup lacks.
+        elif request.target.round_id is not None:
             uploads = await asyncio.to_thread(
                 self._context.replica.database.history.find_uploads, [point.upload_id], federation.name
             )
             times_ms = [int(1000 * upload.received_at_s) for upload in uploads]
             times_ms += [each.time_ms for each in log if each.start_round_id <= point.round_id]
             point_time_ms = max(times_ms, default=0)
+        # The log's times tell which rollbacks this one undoes, so they must agree with the rounds.
+        undone_times_ms = [each.time_ms - 1 for each in log if each.start_round_id > point.round_id]
         return LoggedRollback(
             request.request_id,
-            max([get_time_ms(), *(each.time_ms + 1 for each in log)]),
+            time_ms,
             0,
-            point_time_ms,
+            max(0, min([point_time_ms, *undone_times_ms])),
             request.target.round_id,
             request.allows_expired,
-            zlib.compress(client_mask),
+            encode_scope(federation, client_mask, request.target.client_ids),
             request.history_id,
             point.round_id,
         )
@@ -177,14 +182,16 @@ class RollbackService:
             raise InvalidRequestError(f"round_id {target.round_id} is after the current round, {round_id}")
         if (lead_s := (target.time_s or 0) - time_ms / 1000) > MAX_CLOCK_LEAD_S:
             raise InvalidRequestError(f"the time is {lead_s:,.0f} s in the future: check its time zone")
-        if federation.lifecycle.pending_backfill:
+        has_backfill = federation.lifecycle.pending_backfill
+        await replica.sync_history()
+        finder = PointFinder(replica.database.history, federation, last_upload_id, round_id)
+        point = await asyncio.to_thread(finder.find_point, target)
+        if has_backfill and not _is_restored_state(federation, point.round_id):
             raise ConflictError(
                 f"federation {federation.name!r} still lacks old uploads and lineages of its move or "
                 "restore: let that command finish, or repeat it"
             )
-        await replica.sync_history()
-        finder = PointFinder(replica.database.history, federation, last_upload_id, round_id)
-        return await asyncio.to_thread(finder.find_point, target)
+        return point
 
     def _describe_status(self, federation: Federation) -> RollbackStatus:
         history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
@@ -198,6 +205,12 @@ class RollbackService:
             job.pending_count,
             job.inexact_count,
         )
+
+
+def _is_restored_state(federation: Federation, round_id: int) -> bool:
+    """Whether `round_id` keeps all that a suspended federation was restored with."""
+    restored_round_id, _ = federation.lifecycle.restore_point or (0, 0.0)
+    return federation.lifecycle.phase == "suspended" and round_id >= restored_round_id
 
 
 def _select_clients(federation: Federation, target: RollbackTarget) -> list[Client]:

@@ -23,7 +23,6 @@ from fedkin.protocol.archive import (
     WriterProgress,
 )
 from fedkin.protocol.errors import ConfigurationError, ConflictError, UnavailableError
-from fedkin.protocol.rollback_log import list_missing_rollbacks
 from fedkin.protocol.take_over import check_statements
 from fedkin.protocol.transfer import COUNTER_MARGIN, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
@@ -98,14 +97,8 @@ class TakeOverService:
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
             await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
         federation = self._get_suspended_federation(name, precondition)
-        if missing := list_missing_rollbacks(
-            federation.lifecycle.rollback_log,
-            plan.head.rollback_log if plan.head else [],
-            request.rollback_log,
-        ):
-            if not request.skips_rollbacks:
-                await self._repeater.repeat_rollbacks(name, missing, precondition)
-            await self._repeater.log_rollbacks(federation, missing)
+        archived_rollbacks = plan.head.rollback_log if plan.head else []
+        await self._repeater.prepare_models(federation, archived_rollbacks, request, precondition)
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
         lifecycle = self._get_suspended_federation(name, precondition).lifecycle

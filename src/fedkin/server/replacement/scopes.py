@@ -1,0 +1,135 @@
+"""The clients and the models that a logged rollback covers in another copy of its federation."""
+
+import math
+import zlib
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedkin.ledger.state import Client, Federation
+from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.rollback_log import LoggedRollback
+from fedkin.protocol.schema import compute_digest
+from fedkin.protocol.transfer import ExportSummary, get_backup_history_id
+
+_MAX_HASHED_ID_COUNT = 1000
+"""Every record of the archive has the whole log, so a larger rollback names its clients by index."""
+_ID_HASH_BYTES = 6
+_MAX_SCOPE_BYTES = 8 * 2**10
+
+
+class RollbackScope(msgspec.Struct, frozen=True, array_like=True):
+    """It follows the zlib stream of `LoggedRollback.compressed_mask`, where release 0.5.0 ignores it."""
+
+    covers_all: bool
+    id_hashes: bytes
+    """Of the listed clients, or empty."""
+    client_count: int
+    order_digest: str
+    """Of the ids of all clients, which shows whether the mask's indexes mean the same ones."""
+    restored_round_id: int | None
+    counter_floor: int
+    """These two identify the last restore, at which the history may have branched."""
+
+
+def encode_scope(federation: Federation, client_mask: bytes, client_ids: list[str] | None) -> bytes:
+    """Return `LoggedRollback.compressed_mask`."""
+    lifecycle, clients = federation.lifecycle, federation.clients_by_index
+    is_hashed = client_ids and len(client_ids) <= _MAX_HASHED_ID_COUNT
+    is_changed = np.unpackbits(np.frombuffer(client_mask, np.uint8))
+    scope = RollbackScope(
+        client_ids is None,
+        b"".join(_hash_id(clients[index]) for index in np.flatnonzero(is_changed)) if is_hashed else b"",
+        len(clients),
+        _hash_order(clients),
+        lifecycle.restore_point[0] if lifecycle.restore_point else None,
+        lifecycle.counter_floor,
+    )
+    return zlib.compress(client_mask) + msgspec.msgpack.encode(scope)
+
+
+def decode_scope(rollback: LoggedRollback) -> tuple[bytes, RollbackScope | None]:
+    """Return the mask, and the scope unless release 0.5.0 has logged the rollback."""
+    stream = zlib.decompressobj()
+    try:
+        mask = stream.decompress(rollback.compressed_mask, 2**20)
+        suffix = stream.unused_data
+        return mask, msgspec.msgpack.decode(suffix, type=RollbackScope) if suffix else None
+    except (zlib.error, msgspec.DecodeError) as error:
+        raise ConflictError(
+            f"compressed_mask of the rollback {rollback.request_id!r} is damaged: pass --skip-rollbacks"
+        ) from error
+
+
+def get_max_mask_bytes(federation: Federation) -> int:
+    """Return the limit of `LoggedRollback.compressed_mask`."""
+    return len(federation.clients) // 7 + _MAX_SCOPE_BYTES
+
+
+def list_earlier_clients(federation: Federation) -> list[Client]:
+    """Return all but those that the administrator has enrolled during the present suspension."""
+    summary = _find_restored_summary(federation)
+    count = summary.client_count if summary else len(federation.clients)
+    return [each for each in federation.clients_by_index if each.index < count or each.credential_time_ms]
+
+
+def select_clients(federation: Federation, rollback: LoggedRollback) -> NDArray[np.bool_]:
+    """Return by index whether `rollback` covers the client. If that cannot be told, it covers all."""
+    (mask, scope), clients = decode_scope(rollback), federation.clients_by_index
+    if scope and scope.id_hashes:
+        offsets = range(0, len(scope.id_hashes), _ID_HASH_BYTES)
+        hashes = {scope.id_hashes[offset : offset + _ID_HASH_BYTES] for offset in offsets}
+        return np.array([_hash_id(each) in hashes for each in clients], bool)
+    is_covered, earlier_clients = np.zeros(len(clients), bool), list_earlier_clients(federation)
+    for order in (earlier_clients, clients):
+        if not scope or _hash_order(order[: scope.client_count]) == scope.order_digest:
+            bits = np.unpackbits(np.frombuffer(mask or b"\0", np.uint8), count=len(order))
+            is_covered[[each.index for each in order]] = bits
+            return is_covered
+    is_covered[[each.index for each in earlier_clients]] = any(mask)
+    return is_covered
+
+
+def find_replaced_round(federation: Federation, rollback: LoggedRollback) -> int | None:
+    """Return the round that `rollback` keeps, if the restored state may descend from that round's successor.
+
+    Round ids rise along a history and across a move, but a restore starts a branch that uses them again.
+    """
+    lifecycle, round_id = federation.lifecycle, rollback.kept_round_id
+    summary, (_, scope) = _find_restored_summary(federation), decode_scope(rollback)
+    if not lifecycle.restore_point or round_id >= lifecycle.restore_point[0]:
+        return None
+    source_id = lifecycle.imported.source_id if lifecycle.imported else None
+    if rollback.history_id and rollback.history_id == get_backup_history_id(source_id):
+        return round_id
+    if not scope:
+        return None
+    rollback_branch = math.inf if scope.restored_round_id is None else scope.restored_round_id
+    if not summary:  # The restore of a disk has overwritten the earlier branch.
+        is_shared = round_id < rollback_branch or scope.counter_floor == lifecycle.counter_floor
+        return round_id if is_shared else None
+    backup_branch = summary.restore_point[0] if summary.restore_point else math.inf
+    # A side that was restored after the round may descend from the other side's branch.
+    is_shared = (
+        scope.counter_floor == summary.counter_floor
+        or round_id < min(rollback_branch, backup_branch)
+        or round_id < max(rollback_branch, backup_branch) < math.inf
+    )
+    return round_id if is_shared else None
+
+
+def _find_restored_summary(federation: Federation) -> ExportSummary | None:
+    """Return that of the import, if it was the last restore."""
+    imported, restore_point = federation.lifecycle.imported, federation.lifecycle.restore_point
+    summary = imported.summary if imported else None
+    return summary if summary and restore_point == (summary.round_id, summary.time_s) else None
+
+
+def _hash_id(client: Client) -> bytes:
+    return bytes.fromhex(compute_digest(client.client_id.encode()))[:_ID_HASH_BYTES]
+
+
+def _hash_order(clients: Sequence[Client]) -> str:
+    return compute_digest("/".join(each.client_id for each in clients).encode())[:16]

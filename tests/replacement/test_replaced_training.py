@@ -1,0 +1,105 @@
+"""Replaced training stays refused across a restore."""
+
+import os
+import time
+
+import pytest
+
+from fedkin import ConflictError, InvalidRequestError, ModelReplacedError
+from fedkin.protocol.archive import TakeOverRequest
+from fedkin.protocol.rollback_log import LoggedRollback
+from fedkin.testing import LocalCluster
+from tests.replacement.fleet import Fleet, list_contents
+from tests.replacement.test_points import create_skewed_cluster, get_separated_time
+from tests.replacement.test_repetition import create_corrupt_backup, restore_backup
+from tests.transfer.commands import resume_federation, run_command
+
+
+def add_client(cluster, fleet, client_id):
+    fleet.clients.append(cluster.create_client(fleet.name, client_id))
+    fleet.models.append(fleet.clients[-1].get_model())
+
+
+def list_refusals(fleet):
+    def is_refused(client, model):
+        try:
+            return not client.sync(fleet.train(model))
+        except ModelReplacedError:
+            return True
+
+    return list(map(is_refused, fleet.clients, fleet.models))
+
+
+@pytest.mark.parametrize("statement", ["--keep-training", "--discard-training", "rollback"])
+def test_replacement_needs_a_statement_that_covers_later_clients(statement, cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 2)
+    fleet.run_rounds(1)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    add_client(cluster, fleet, "later")
+    fleet.run_rounds(1, is_corrupt=True)
+    run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+    if statement == "rollback":
+        fleet.roll_back(to=time.time())
+        run_command(cluster, "federation", "resume", name, "--confirm", name)
+    else:
+        output = run_command(cluster, "federation", "resume", name, "--confirm", name, exit_code=1)
+        assert "--discard-training" in output
+        resume_federation(cluster, name, statement)
+    assert list_refusals(fleet) == [statement != "--keep-training"] * 3
+
+
+def test_rollback_to_a_point_after_the_backup_still_refuses(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 2)
+    fleet.run_rounds(1)
+    expected = fleet.models[0]
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1, is_corrupt=True)
+    fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+    restore_backup(cluster, name, tmp_path / "backup")
+    assert list_refusals(fleet) == [True, False]
+    assert fleet.clients[0].get_model().digest == expected.digest
+
+
+def test_rollback_after_a_move_is_repeated_whatever_the_backups_clock_said(tmp_path):
+    with create_skewed_cluster(skew_path := tmp_path / "skew") as source, LocalCluster(1) as destination:
+        fleet = Fleet(source, "chain", 2)
+        round_id, expected = fleet.run_rounds(2), list(fleet.models)
+        fleet.run_rounds(1, is_corrupt=True)
+        skew_path.write_text("-300")
+        run_command(source, "federation", "backup", "chain", tmp_path / "backup")
+        skew_path.write_text("0")
+        run_command(source, "federation", "move", "chain", "--to", destination.admin_path)
+        fleet.admin = destination.admin
+        fleet.roll_back(to_round=round_id)
+        restore_backup(destination, "chain", tmp_path / "backup", "--trust-credentials")
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def test_time_between_a_rollback_and_its_repetition_is_refused(cluster, name, tmp_path):
+    fleet, round_id, _, _ = create_corrupt_backup(cluster, name, tmp_path / "backup")
+    fleet.roll_back(to_round=round_id)
+    time_s = get_separated_time()
+    restore_backup(cluster, name, tmp_path / "backup")
+    with pytest.raises(ConflictError, match="took effect only after"):
+        fleet.roll_back(to=time_s)
+
+
+def test_rollbacks_that_change_nothing_displace_none(cluster, name):
+    fleet = Fleet(cluster, name, 1)
+    round_id = fleet.run_rounds(1)
+    for _ in range(3):
+        fleet.roll_back(to_round=round_id)
+    assert len(cluster.admin.get_phase(name).rollback_log) == 1
+
+
+@pytest.mark.parametrize(("time_ms", "mask_bytes"), [(1, 100_000), (2**62, 10)])
+def test_impossible_log_entry_is_refused(cluster, name, time_ms, mask_bytes):
+    Fleet(cluster, name, 1)
+    cluster.admin.suspend_federation(name)
+    entry = LoggedRollback("id", time_ms, 0, 0, None, False, os.urandom(mask_bytes))
+    request = TakeOverRequest(
+        cluster.admin.get_phase(name).generation, rollback_log=[entry], skips_rollbacks=True
+    )
+    with pytest.raises(InvalidRequestError):
+        cluster.admin.take_over_federation(name, request)
