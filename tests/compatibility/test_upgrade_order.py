@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import socketserver
+import sqlite3
 import tarfile
 import threading
 
@@ -15,6 +16,7 @@ from fedkin.testing.node_process import wait_until
 from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.compatibility.write_cluster_fixture import get_fixture_path
 from tests.compatibility.write_history_fixture import get_lock_name
+from tests.ledger.test_replica import open_replica
 
 
 class EarlierNode(socketserver.TCPServer):
@@ -81,6 +83,24 @@ def test_upgrade_is_refused_without_the_space_for_the_history(cluster):
         lambda: not cluster.is_node_running(0) or (data_path / "ledger-history").exists(), "it exits", 60
     )
     assert "Nothing was changed" in cluster.get_log_tail(0)
+
+
+@pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])
+def test_node_with_a_damaged_page_of_its_earlier_history_copies_the_ledger(cluster):
+    data_path = cluster.get_data_directory(0)
+    open_replica(data_path / "ledger.sqlite").database.close()
+    uri = f"file:{(path := data_path / 'ledger-history/legacy.sqlite')}?immutable=1"
+    with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
+        ((page_bytes,),) = connection.execute("PRAGMA page_size")
+        ((page,),) = connection.execute("SELECT rootpage FROM sqlite_master WHERE name = 'models'")
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(page_bytes), (page - 1) * page_bytes)
+    for index in range(3):
+        cluster.start_node(index, wait=False)
+    cluster.wait_until_ready([1, 2])
+    wait_until(lambda: not cluster.is_node_running(0), "node 0 exits", 120)
+    cluster.start_node(0)
+    assert not path.exists() and audit_uploads(cluster.admin).unreadable_count == 0
 
 
 @pytest.mark.parametrize(("release", "node_count"), [("0.2.0", 3)])

@@ -10,7 +10,7 @@ from pathlib import Path
 import structlog
 
 from fedkin.ledger.database import Database
-from fedkin.ledger.database.checkpoints import Checkpoint, begin_checkpoint
+from fedkin.ledger.database.checkpoints import Checkpoint, begin_checkpoint, mark_state_changed
 from fedkin.ledger.database.clients import ClientCopies, copy_clients
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
@@ -84,13 +84,17 @@ class Replica:
         if self.database.damage:
             raise self.database.damage
         async with self._lock_checkpoints():
+            if is_complete := self.database.has_damaged_rows:
+                mark_state_changed(self.state, self.machine.changes)
             clients = await self._copy_changed_clients()
-            if self.state.cluster.position == self._checkpoint_position:
+            if self.state.cluster.position == self._checkpoint_position and not is_complete:
                 return True
             finish_checkpoint = begin_checkpoint(self.state, self._unsynced, clients)
             position, attempt_horizon = self.state.cluster.position, self.state.cluster.attempt_horizon
             self._write_task = asyncio.create_task(
-                self._sync_checkpoint(finish_checkpoint, position, attempt_horizon)
+                self._sync_checkpoint(
+                    lambda: finish_checkpoint()._replace(is_complete=is_complete), position, attempt_horizon
+                )
             )
             return await asyncio.shield(self._write_task)
 

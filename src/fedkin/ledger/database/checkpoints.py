@@ -8,7 +8,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fedkin.ledger.audit_log import AuditLog, AuditRow
-from fedkin.ledger.database.clients import ClientCopies, copy_clients, read_clients, write_clients
+from fedkin.ledger.database.clients import (
+    ClientCopies,
+    copy_clients,
+    read_clients,
+    write_clients,
+    write_generation,
+)
 from fedkin.ledger.database.damage import (
     InvalidRowError,
     decode_row,
@@ -16,6 +22,7 @@ from fedkin.ledger.database.damage import (
 )
 from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
+    STATE_TABLES,
     ClusterRow,
     FederationRow,
     write_format_version,
@@ -49,10 +56,20 @@ class Checkpoint(NamedTuple):
     history: HistoryUpdate
     level: int
     removed_audit_ids: list[int]
+    is_complete: bool = False
+    """Whether it has the whole state, and replaces all stored rows."""
 
 
 def create_checkpoint(state: LedgerState, changes: Changes) -> Checkpoint:
     return begin_checkpoint(state, changes, [copy_clients(changes.list_clients(state))])()
+
+
+def mark_state_changed(state: LedgerState, changes: Changes) -> None:
+    """Make the next checkpoint of `changes` complete."""
+    changes.federation_names.update(state.federations)
+    changes.audit_entry_ids.update(state.audit_log.rows)
+    for name, federation in state.federations.items():
+        changes.clients.update(((name, client.index), client) for client in federation.clients.values())
 
 
 def begin_checkpoint(
@@ -87,6 +104,10 @@ def begin_checkpoint(
 def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None:
     """The caller begins the transaction."""
     write_format_version(writer, "main", checkpoint.level)
+    if checkpoint.is_complete:
+        for table in STATE_TABLES:  # Without a condition, SQLite looks up no key in a damaged index.
+            writer.execute(f"DELETE FROM {table}")
+        write_generation(writer, 0)
     stored_names = set(_read_names(writer))
     for name in stored_names.intersection(checkpoint.imported_names + checkpoint.deleted_federations):
         writer.execute("DELETE FROM federations WHERE name = ?", (name,))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import structlog
 
-from fedkin.ledger.database import checkpoints, clients, integrity, snapshots
+from fedkin.ledger.database import checkpoints, clients, integrity, scrub, snapshots
 from fedkin.ledger.database.checkpoints import Checkpoint
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
@@ -80,6 +80,8 @@ class Database:
         self.history_maintenance = HistoryMaintenance(self._store)
         self.damage: DamagedDatabaseError | None = None
         """Set once damage is found, if the node has peers to recover from."""
+        self.has_damaged_rows = False
+        """Whether the next checkpoint must rewrite the whole state from memory."""
         with self._detect_damage():
             if get_marker_path(path).exists():
                 raise InvalidRowError("the node found this before its last stop")
@@ -162,6 +164,7 @@ class Database:
                 ):
                     checkpoints.write_checkpoint(writer, checkpoint)
                     write_manifest_edit(writer, edit)
+                self.has_damaged_rows &= not checkpoint.is_complete
                 federation_ids = set(checkpoint.history.federation_ids.values())
                 self._has_obsolete_rows |= not federation_ids.issuperset(self._federation_ids or ())
                 self._federation_ids = federation_ids
@@ -191,6 +194,20 @@ class Database:
             snapshots.export_uploads(
                 connection, transfer.export_retained_uploads(self.history, last_upload_id)
             )
+
+    def iterate_state_checks(self) -> Iterator[int]:
+        """Verify the stored state in steps, and yield the bytes of each. It may set `has_damaged_rows`."""
+        try:
+            with closing(self._open_connection()) as reader:
+                yield from scrub.iterate_checks(reader)
+        except sqlite3.DatabaseError as error:
+            if is_damage(error):
+                self._request_rewrite(error)
+
+    def report_unreadable_file(self, cause: str) -> None:
+        """Raise `SuspectedDamageError`, after which the next start replaces the ledger if the peers serve."""
+        with self._detect_damage():
+            raise InvalidPageError(cause)
 
     def import_snapshot(self, path: Path, after_position: int) -> None:
         """Replace the state, which is at `after_position`, and widen the history gap. Then call `load_state`.
@@ -297,7 +314,7 @@ class Database:
     @contextmanager
     def _open_export(self, path: Path) -> Iterator[sqlite3.Connection]:
         """Yield a connection in a transaction, with the new file `path` attached as `snapshot`."""
-        with self._detect_damage(), closing(self._open_connection()) as connection:
+        with self._detect_damage(), self._repair_rows(), closing(self._open_connection()) as connection:
             connection.execute("ATTACH ? AS snapshot", (str(path),))
             connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
             with connection:
@@ -313,6 +330,20 @@ class Database:
             yield self._writer
         finally:
             self._writer.execute("DETACH snapshot")
+
+    @contextmanager
+    def _repair_rows(self) -> Iterator[None]:
+        """The state in memory is intact, and may be the last such copy, so the node must keep running."""
+        try:
+            yield
+        except InvalidRowError as error:
+            self._request_rewrite(error)
+            raise DamagedDatabaseError(f"{self._path} is damaged ({error}), and is being repaired") from error
+
+    def _request_rewrite(self, error: Exception) -> None:
+        if not self.has_damaged_rows:
+            _logger.error("ledger_rows_damaged", cause=str(error), hint="the next checkpoint rewrites them")
+        self.has_damaged_rows = True
 
     @contextmanager
     def _detect_damage(self) -> Iterator[None]:

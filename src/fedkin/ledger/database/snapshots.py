@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from fedkin.ledger.database import clients
 from fedkin.ledger.database.damage import (
+    InvalidRowError,
     decode_row,
     encode_row,
     verify_table,
@@ -17,6 +18,7 @@ from fedkin.ledger.database.history import read_gap, write_gap
 from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
     STATE_TABLES,
+    ClusterRow,
     FederationRow,
     check_format_version,
     write_format_version,
@@ -45,17 +47,21 @@ def export_state(connection: sqlite3.Connection) -> None:
         connection.execute(f"CREATE TABLE snapshot.{table} AS SELECT {columns} FROM main.{table}")
     connection.execute(
         "CREATE TABLE snapshot.clients AS SELECT federation_id, client_index, data FROM main.clients "
-        "WHERE generation = ? AND federation_id IN (SELECT value FROM json_each(?))",
+        "NOT INDEXED WHERE generation = ? AND federation_id IN (SELECT value FROM json_each(?))",
         (clients.read_generation(connection), json.dumps(read_federation_ids(connection))),
     )
     verify_snapshot(connection, STATE_TABLES)
 
 
 def read_federation_ids(connection: sqlite3.Connection) -> list[int]:
-    federation_ids = []
-    for name, data in connection.execute("SELECT name, data FROM main.federations"):
+    return list(_read_ids_by_name(connection, "main").values())
+
+
+def _read_ids_by_name(connection: sqlite3.Connection, schema: str) -> dict[str, int]:
+    federation_ids = {}
+    for name, data in connection.execute(f"SELECT name, data FROM {schema}.federations"):
         lifecycle = decode_row("federations", data, FederationRow).lifecycle or Lifecycle()
-        federation_ids.append(compute_federation_id(name, lifecycle.import_position))
+        federation_ids[name] = compute_federation_id(name, lifecycle.import_position)
     return federation_ids
 
 
@@ -113,3 +119,23 @@ def verify_snapshot(connection: sqlite3.Connection, tables: Sequence[str]) -> No
     for table in tables:
         has_large_rows = table in ("definitions", "federations")
         verify_table(connection, "snapshot", table, 1 if has_large_rows else ROWS_PER_STATEMENT)
+    _verify_keys(connection)
+
+
+def _verify_keys(connection: sqlite3.Connection) -> None:
+    """No checksum covers the keys, by which a row is selected for the snapshot and read from it."""
+    rows = connection.execute("SELECT data FROM snapshot.cluster").fetchall()
+    client_counts = decode_row("cluster", rows[0][0], ClusterRow).client_counts if rows else {}
+    federation_ids = _read_ids_by_name(connection, "snapshot")
+    names = {name for (name,) in connection.execute("SELECT name FROM snapshot.definitions")}
+    if not names == federation_ids.keys() == client_counts.keys():
+        raise InvalidRowError("a row of table cluster, definitions or federations is missing")
+    query = """
+        SELECT federation_id, count(*), count(DISTINCT client_index), min(client_index), max(client_index)
+        FROM snapshot.clients GROUP BY federation_id
+    """
+    expected = {
+        (federation_ids[name], count, count, 0, count - 1) for name, count in client_counts.items() if count
+    }
+    if set(connection.execute(query)) != expected:
+        raise InvalidRowError("a row of table clients is missing")

@@ -13,12 +13,14 @@ from fedkin.ledger.history.journal import read_journal
 from fedkin.ledger.history.pacing import Pacer
 from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.history.store import HistoryStore
+from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.replica import HistoryIncompleteError, Replica
 from fedkin.protocol.errors import UnavailableError
 from fedkin.server.state.context import NodeContext
 
 _POLL_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 5.0
+_MIN_FAILURE_COUNT = 2
 _IDLE_TIME_RATIO = 50
 """A check of many federations' pieces is followed by a pause of this many times its CPU time."""
 _MAX_PAUSE_S = 5.0
@@ -26,6 +28,7 @@ _MAX_WORK_PAUSE_S = 0.1
 """Between two steps. A long step has paused by itself."""
 _GOLDEN_RATIO = 1.618
 _SCRUB_INTERVAL_S = 5.0
+_MIN_STATE_COST_BYTES = 256 * 2**10
 _MIN_SCRUB_COST_BYTES = 2 * 2**20
 """It bounds the CPU time for the small pieces of many federations."""
 
@@ -53,6 +56,7 @@ async def maintain_history(context: NodeContext) -> None:
             else max(_POLL_INTERVAL_S, _IDLE_TIME_RATIO * cpu_time_s)
         )
 
+    failure_count = 0
     while True:
         try:
             pause_s = min(await asyncio.to_thread(run_step), _MAX_PAUSE_S)
@@ -63,20 +67,53 @@ async def maintain_history(context: NodeContext) -> None:
         except (OSError, sqlite3.OperationalError, UnavailableError) as error:
             _logger.warning("history_maintenance_failed", cause=str(error))
             maintenance.last_error, pause_s = str(error), _RETRY_DELAY_S
+            failure_count = failure_count + 1 if _can_replace_earlier_history(context, error) else 0
+            # Nodes wait for different times, so that two with damage do not exit at once.
+            if failure_count >= _MIN_FAILURE_COUNT + context.config.node_index:
+                context.replica.database.report_unreadable_file(str(error))
         await asyncio.sleep(pause_s)
+
+
+def _can_replace_earlier_history(context: NodeContext, error: Exception) -> bool:
+    """Whether an earlier release's file is damaged, and the other nodes serve without this one.
+
+    That file has no ranges that a peer could repair, so the node needs a new ledger.
+    """
+    earlier = context.replica.database.history.store.view.earlier_history
+    if not (earlier and isinstance(error, DamagedPieceError) and error.path == earlier.path):
+        return False
+    statuses = context.peers.get_serving_nodes()
+    statuses.pop(context.config.node_index, None)
+    intact_count = sum(each.has_quorum and not each.has_history_gap for each in statuses.values())
+    return intact_count >= get_quorum_size(context.peers.node_count)
 
 
 async def scrub_history(replica: Replica, bytes_per_s: float) -> None:
     """Verify every file again and again."""
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_scrub_state(replica, bytes_per_s))
         tasks.create_task(_scrub_journal(replica, bytes_per_s))
         tasks.create_task(_scrub_pieces(replica.database.history.store, bytes_per_s))
 
 
 async def verify_history(replica: Replica) -> None:
     """Read every file once, at full speed. A damaged one is repaired afterwards."""
+    await _verify_state(replica, math.inf)
     await _verify_journal(replica)
     await _verify_pieces(replica.database.history.store, math.inf)
+
+
+async def _scrub_state(replica: Replica, bytes_per_s: float) -> None:
+    while True:
+        await asyncio.sleep(_SCRUB_INTERVAL_S)
+        await _verify_state(replica, bytes_per_s)
+
+
+async def _verify_state(replica: Replica, bytes_per_s: float) -> None:
+    """The next checkpoint rewrites damaged rows from memory, which a restart could not."""
+    steps = replica.database.iterate_state_checks()
+    while (size_bytes := await asyncio.to_thread(next, steps, None)) is not None:
+        await asyncio.sleep(max(size_bytes, _MIN_STATE_COST_BYTES) / bytes_per_s)
 
 
 async def _scrub_journal(replica: Replica, bytes_per_s: float) -> None:
