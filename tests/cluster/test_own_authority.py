@@ -20,7 +20,10 @@ def ca_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("ca")
     signed = "-CA root.pem -CAkey root.key -addext basicConstraints=critical,CA:"
     usage = "-addext keyUsage=critical,keyCertSign"
-    for name, options in {"root": usage, "issuer": f"{signed}TRUE {usage}", "leaf": f"{signed}FALSE"}.items():
+    options_by_name = {"root": usage, "issuer": f"{signed}TRUE {usage}", "leaf": f"{signed}FALSE"}
+    options_by_name["constrained"] = f"{usage} -addext nameConstraints=critical,permitted;DNS:example.com"
+    options_by_name["server-only"] = f"{usage} -addext extendedKeyUsage=serverAuth"
+    for name, options in options_by_name.items():
         command = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name} -days 900 {options}"
         subprocess.run(f"{command} -out {name}.pem -keyout {name}.key".split(), cwd=directory, check=True)
     names = ("issuer.pem", "root.pem", "issuer.key")
@@ -40,6 +43,8 @@ def initialize_cluster(directory, ca_path, key_path):
         ("leaf.pem", "leaf.key", "not a CA certificate"),
         ("chain.pem", "root.key", "does not belong"),
         ("root.key", "root.pem", "PEM certificate"),
+        ("constrained.pem", "constrained.key", ".invalid: permitted subtree violation"),
+        ("server-only.pem", "server-only.key", "certificate purpose"),
     ],
 )
 def test_unusable_ca_is_refused_before_any_write(ca_directory, tmp_path, certificate, key, expected_error):

@@ -25,6 +25,7 @@ from fedkin.cluster.network.tls import (
     get_cluster_host_name,
     get_host_names,
     issue_certificate,
+    verify_issuance,
 )
 from fedkin.ledger.placement.configuration import describe_slice_change
 from fedkin.protocol.errors import ConfigurationError
@@ -101,6 +102,8 @@ class ClusterDirectory:
         cluster_names = (
             [get_cluster_host_name(configs[0])] if authority or configs[0].replaces_cluster else []
         )
+        if authority:
+            verify_issuance(authority, _list_certificate_names(configs[0], [*extra_names, *cluster_names]))
         if has_certificates:
             authority = authority or create_authority(cluster_id)
             admin_fields |= {"ca_certificate": authority.certificate} if tls else {}
@@ -141,7 +144,9 @@ class ClusterDirectory:
     def renew_certificates(self, extra_names: Sequence[str] = ()) -> None:
         """Give every node a new key and certificate, for its present names and `extra_names`."""
         _validate_names(extra_names)
-        for config in self.load_configs():
+        configs = self.load_configs()
+        self._verify_issuance(configs[0], [*self._get_host_names(configs[0]), *extra_names])
+        for config in configs:
             self._write_certificate(config, [*self._get_host_names(config), *extra_names])
 
     def move_node(self, node_index: int, member: Member) -> None:
@@ -156,6 +161,7 @@ class ClusterDirectory:
             first_generation=old_config.member.first_generation,
         )
         fields = {**msgspec.to_builtins(old_config), "members": msgspec.to_builtins(members)}
+        self._verify_issuance(_convert_config(fields))
         slices = [each.configuration.slice_by_node for each in (old_config, _convert_config(fields))]
         if slices[0] != slices[1]:
             raise ConfigurationError(f"cannot move node {node_index}: {describe_slice_change(*slices)}")
@@ -167,9 +173,7 @@ class ClusterDirectory:
 
     def validate_members(self, members: Sequence[Member]) -> None:
         """Raises `ConfigurationError` unless this directory can provision `members`."""
-        config = self._create_config(0, members, 0)
-        if config.certificate_files:
-            self.load_authority()
+        self._verify_issuance(self._create_config(0, members, 0))
 
     def write_new_nodes(self, status: ResizeStatus) -> dict[int, Path]:
         """Write the files of the machines that a running resize adds, and return each one's node.toml."""
@@ -208,6 +212,10 @@ class ClusterDirectory:
             if index == 0:
                 self._write_endpoints(config)
             self._write_config(config)
+
+    def _verify_issuance(self, config: NodeConfig, extra_names: Sequence[str] = ()) -> None:
+        if config.certificate_files:
+            verify_issuance(self.load_authority(), _list_certificate_names(config, extra_names))
 
     def _get_replacement_path(self, node_index: int, member: Member) -> Path:
         return self.path / f"replacement-{node_index}-{member.first_generation}" / "node.toml"
@@ -257,14 +265,23 @@ class ClusterDirectory:
     def _write_certificate(
         self, config: NodeConfig, extra_names: Sequence[str], directory: Path | None = None
     ) -> None:
-        public_names = [urlsplit(config.public_endpoint).hostname or ""] if config.public_endpoint else []
-        host_names = [config.member.host, *public_names, *extra_names]
+        host_names = [config.member.host, *_list_public_names(config), *extra_names]
         authority = self.load_authority()
         key_pair = issue_certificate(authority, config.node_index, host_names)
         directory = directory or self.get_config_path(config.node_index).parent
         contents = (authority.certificate, key_pair.certificate, key_pair.key)
         for name, content in zip(_TLS_FILES.values(), contents, strict=True):
             write_secret(directory / name, content.encode())
+
+
+def _list_public_names(config: NodeConfig) -> list[str]:
+    return [urlsplit(config.public_endpoint).hostname or ""] if config.public_endpoint else []
+
+
+def _list_certificate_names(config: NodeConfig, extra_names: Sequence[str]) -> list[str]:
+    """Return those of all nodes."""
+    hosts = [member.host for member in config.members]
+    return list(dict.fromkeys([*hosts, *_list_public_names(config), *extra_names]))
 
 
 def _validate_names(extra_names: Sequence[str]) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import ipaddress
 import itertools
 import ssl
+import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -89,6 +90,29 @@ def read_authority(certificate_path: Path, key_path: Path) -> KeyPair:
                 f"{description} must be followed by its issuer, up to the self-signed root"
             ) from error
     return _encode_key_pair(chain, key)
+
+
+def verify_issuance(authority: KeyPair, host_names: Sequence[str]) -> None:
+    """Raise `ConfigurationError` if nodes would reject a certificate for `host_names`, as by a constraint."""
+    key_pair = issue_certificate(authority, 0, host_names, timedelta(minutes=1))
+    contexts = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    with tempfile.NamedTemporaryFile("w") as file:  # `ssl` loads a key only from a file.
+        print(key_pair.certificate, key_pair.key, sep="", file=file, flush=True)
+        for context in contexts:
+            context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+            context.load_verify_locations(cadata=authority.certificate)
+            context.load_cert_chain(file.name)
+    requests, replies = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client, server = contexts[0].wrap_bio(replies, requests), contexts[1].wrap_bio(requests, replies, True)
+    try:
+        for end in (client, server) * 3:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                end.do_handshake()
+    except ssl.SSLCertVerificationError as error:
+        raise ConfigurationError(
+            f"the CA cannot issue a valid server and client certificate for {', '.join(host_names)}: "
+            f"{error.verify_message}. Check the name constraints, key usage and expiry of its chain"
+        ) from error
 
 
 def _parse_authority(authority: KeyPair) -> tuple[list[x509.Certificate], _PrivateKey]:
