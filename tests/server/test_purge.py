@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import errno
+import os
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -51,8 +53,8 @@ async def node(tmp_path, monkeypatch):
     monkeypatch.setattr(purge, "_RETRY_DELAY_S", 0.001)
     monkeypatch.setattr(purge, "_purge_log", AsyncMock())
     monkeypatch.setattr(purge, "_logger", logger := Mock())
-    node = PurgingNode(tmp_path)
-    node.log_info = logger.info
+    node = PurgingNode(tmp_path, evict_caches=(evict_caches := Mock()))
+    node.log_info, node.evict_caches = logger.info, evict_caches
     task = asyncio.create_task(node.purge.run(node.purge_fragments, lambda: False))
     yield node
     task.cancel()
@@ -64,6 +66,29 @@ async def wait_for_condition(is_met):
     async with asyncio.timeout(30):
         while not is_met():
             await asyncio.sleep(0.001)
+
+
+@pytest.mark.parametrize(
+    ("number", "age_s", "expected"), [(1, 0, "pending"), (9, 60, "pending"), (9, -60, "finished")]
+)
+async def test_segment_that_was_absent_during_the_purge_repeats_it(node, tmp_path, number, age_s, expected):
+    (directory := tmp_path / "segments").mkdir()
+    (directory / f"{5:010d}-{5:015x}.segment").touch()
+    node.cluster.erasure_count = 1
+    node.results.put_nowait(True)
+    await wait_for_condition(lambda: node.get_state() == "finished")
+    (path := directory / f"{number:010d}-{1:015x}.segment").touch()
+    os.utime(path, (time.time() - age_s,) * 2)
+    restarted = PurgingNode(tmp_path)
+    restarted.cluster.erasure_count = 1
+    assert restarted.get_state() == expected
+
+
+async def test_purge_evicts_the_caches_before_it_is_finished(node):
+    node.cluster.erasure_count = 1
+    node.results.put_nowait(True)
+    await wait_for_condition(lambda: node.get_state() == "finished")
+    node.evict_caches.assert_called_once()
 
 
 def test_node_with_an_unreadable_purged_count_starts_and_purges_again(tmp_path, monkeypatch):

@@ -149,7 +149,9 @@ class Node:
         self.service = SyncService(context, self.coordinator, self.models, self.reader, history, self.storage)
         self.admin = AdminService(self.context)
         self.credentials = CredentialService(self.context, self.admin)
-        self._purge = Purge(context, is_copy=self._membership.was_copied)
+        self._purge = Purge(
+            context, is_copy=self._membership.was_copied, evict_caches=self.stand_ins.evict_caches
+        )
         self._trimmer = LogTrimmer(context)
         self.stale_reads = StaleReadTracker(context)
         self.archive = ArchiveService(context, self._replica_check)

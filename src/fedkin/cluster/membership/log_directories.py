@@ -30,7 +30,7 @@ _REMOVAL_FILE_NAME = "removed.1"
 """Holds the `Member.first_generation` of the removed machine. Each 1 is a format version."""
 _ERASED_NAME = re.compile(
     r"etcd(-\d+)?|ledger(\.sqlite(-\w+)*|-history)|segments|fragments|snapshots|damaged"
-    r"|(trim-bound|scrub-position|purged-count)\.\d+|upload-quota\.json"
+    r"|(trim-bound|scrub-(position|end)|purged-(count|segments))\.\d+|upload-quota\.json"
 )
 
 

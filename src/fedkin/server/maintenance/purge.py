@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import structlog
 
 from fedkin.cluster.membership.log_chain import LogChain
@@ -15,9 +16,12 @@ from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.protocol.files import list_paths, sync_directory, write_atomically
 from fedkin.protocol.messages import PurgeState
 from fedkin.server.state.context import NodeContext
+from fedkin.storage.segments import list_segments
 
 _COUNT_FILE_NAME = "purged-count.2"
 """The number of purged deletions and erasures. Version 1 is not read, since 0.3.0 counted failed purges."""
+_SEGMENTS_FILE_NAME = "purged-segments.1"
+"""The number and the salt of each segment that existed at the end of the last purge."""
 SNAPSHOT_DIRECTORY_NAME = "snapshots"
 _POLL_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 10.0
@@ -26,12 +30,16 @@ _logger = structlog.get_logger()
 
 
 class Purge:
-    def __init__(self, context: NodeContext, *, is_copy: bool = False) -> None:
+    def __init__(
+        self, context: NodeContext, *, is_copy: bool = False, evict_caches: Callable[[], None] = lambda: None
+    ) -> None:
+        self._evict_caches = evict_caches
         self._context = context
         self._path = context.config.data_path / _COUNT_FILE_NAME
         self.purged_count = 0  # Without a readable count, the purge is repeated.
-        with suppress(OSError, ValueError):
-            if is_copy:  # A restore over existing files can keep the count of a later purge.
+        with suppress(OSError, ValueError, msgspec.DecodeError):
+            # A restore over existing files can keep the count of a later purge.
+            if is_copy or _has_returned_segment(context.config.data_path):
                 self._path.unlink()
                 sync_directory(self._path.parent)
             else:
@@ -54,6 +62,7 @@ class Purge:
                 continue
             try:
                 await self._purge_files(purge_fragments, has_old_segments)
+                await asyncio.to_thread(_save_segments, self._context.config.data_path)
                 await asyncio.to_thread(write_atomically, self._path, b"%d" % count)
             except* (OSError, sqlite3.OperationalError, LogUnavailableError) as errors:
                 await self._handle_failure(str(errors.exceptions[0]))
@@ -104,7 +113,28 @@ class Purge:
             tasks.create_task(_wait_for_snapshots(context.config.data_path / SNAPSHOT_DIRECTORY_NAME))
             while not await asyncio.to_thread(context.replica.database.purge_deleted_bytes):
                 await asyncio.sleep(_RETRY_DELAY_S)
+        self._evict_caches()
         await asyncio.to_thread(_remove_quarantine, context.config.data_path / QUARANTINE_DIRECTORY_NAME)
+
+
+def _save_segments(data_path: Path) -> None:
+    directory = data_path / "segments"
+    segments = list_segments(directory) if list_paths(directory) else []
+    content = msgspec.json.encode([(each.number, each.salt) for each in segments])
+    write_atomically(data_path / _SEGMENTS_FILE_NAME, content)
+
+
+def _has_returned_segment(data_path: Path) -> bool:
+    """Whether a segment from before the last purge was absent during it."""
+    if not (path := data_path / _SEGMENTS_FILE_NAME).exists():
+        return False
+    purged = msgspec.json.decode(path.read_bytes(), type=list[tuple[int, int]])
+    last_number, salts = max((number for number, _ in purged), default=0), {salt for _, salt in purged}
+    return any(
+        each.number <= last_number or each.path.stat().st_mtime_ns < path.stat().st_mtime_ns
+        for each in list_segments(data_path / "segments")
+        if each.salt not in salts
+    )
 
 
 async def _wait_for_snapshots(directory: Path) -> None:

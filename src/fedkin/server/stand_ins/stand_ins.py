@@ -103,6 +103,11 @@ class StandIns:
         for (index, runtime, _), payloads in groups.items():
             self.start_blend(SliceBlend(configuration, index, runtime, NO_ROWS, payloads, lambda _: None))
 
+    def evict_caches(self) -> None:
+        """They may have parts of erased uploads. Any thread may call it."""
+        for cache in self._caches:
+            self._context.peers.data_thread.loop.call_soon_threadsafe(cache.evict_batches, 0)
+
     async def run(self) -> None:
         await self._context.peers.data_thread.run_coroutine(self._request_blends())
 
