@@ -6,7 +6,7 @@
 
 **Cause.** `Peers` kept a link to the standby, but exposed no status of it. The planner trusted its record, which needs only outbound connections.
 
-**Fix.** `Peers.get_inactive_statuses` exposes it, also on the machine that it replaces. A take-over needs that status with a voting member. Every new machine, also an added one, founds the
+**Fix.** `Peers.get_inactive_statuses` exposes it, also on the machine that it replaces. A take-over needs that status with a voting member and a complete copy, since its disk can be lost after its record. Every new machine, also an added one, founds the
 next log only once a quorum has connected to it.
 
 **Rejected.** Requiring each added machine to be reachable at the conversion. One that has run and then died would block the resize.

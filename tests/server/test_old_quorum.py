@@ -65,14 +65,23 @@ def test_archive_suspends_the_old_quorum_and_not_the_grown_cluster(tmp_path, old
         return_to_grown_cluster(cluster, fleet, present_settings)
 
 
-def test_without_an_archive_only_clients_that_synced_since_reveal_the_old_quorum(tmp_path):
+def test_without_an_archive_clients_that_synced_since_reveal_the_old_quorum(tmp_path):
     with LocalCluster(1, directory=tmp_path / "cluster", archive=None) as cluster:
         fleet = Fleet(cluster)
-        offline_client = cluster.create_client(fleet.name, "offline", timeout_s=TIMEOUT_S)
         present_settings = grow_and_start_old_quorum(cluster, fleet, tmp_path)
         parameters = {"w": np.ones(fleet.size, np.float32)}
         with pytest.raises(ConflictError, match="rolled back"):
             fleet.clients[0].upload(parameters)
-        # The limit in docs/resize.md: this node and client have the state of a cluster that never grew.
-        assert offline_client.upload(parameters).sequence == 1
         return_to_grown_cluster(cluster, fleet, present_settings)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it has the state of a cluster that never grew"
+)
+def test_without_an_archive_the_old_quorum_acknowledges_no_upload(tmp_path):
+    with LocalCluster(1, directory=tmp_path / "cluster", archive=None) as cluster:
+        fleet = Fleet(cluster)
+        offline_client = cluster.create_client(fleet.name, "offline", timeout_s=60)
+        grow_and_start_old_quorum(cluster, fleet, tmp_path)
+        with pytest.raises(FedkinError):
+            offline_client.upload({"w": np.ones(fleet.size, np.float32)})

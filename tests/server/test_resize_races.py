@@ -10,6 +10,9 @@ import pytest
 
 from fedkin.client.admin.admin_file import load_admin_file
 from fedkin.cluster.membership.disk_marker import read_copy_id, write_marker
+from fedkin.cluster.network.peers import PeerStatus
+from fedkin.cluster.provision import ClusterDirectory, create_member
+from fedkin.cluster.quorum_check import is_ledger_served_by_peers
 from fedkin.ledger.etcd.connection import EtcdWatch
 from fedkin.ledger.etcd.messages import METHOD_TYPES
 from fedkin.ledger.records import ConvertedRecord, ResizeStepRecord
@@ -67,6 +70,23 @@ def test_replacement_suspends_the_resize_if_an_upload_is_lost_since_its_standby(
         if 6 in lost_ids
         else ConvertedRecord(1, 0, 9, resize.step_position)
     )
+
+
+def test_single_node_without_peers_finds_no_quorum(tmp_path):
+    """A shrink can leave the marker of a suspected ledger, after which a start asks the peers."""
+    (files := ClusterDirectory(tmp_path)).create([create_member("127.0.0.1", 7400)], tls=False)
+    assert not is_ledger_served_by_peers(files.load_configs()[0])
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_standby_that_has_lost_its_disk_since_its_record_does_not_take_over(is_repaired):
+    simulation = Simulation(3, 0)
+    simulation.begin_resize(3, replaced_count=1)
+    context = Mock(state=Mock(cluster=simulation.cluster))
+    context.peers.get_inactive_statuses = lambda: {
+        0: PeerStatus(is_target_voting=True, is_repaired=is_repaired)
+    }
+    assert ResizeDriver(context, Mock(), Mock(), Mock())._are_standbys_linked() == is_repaired
 
 
 def test_node_resends_an_upload_whose_placement_a_step_has_outdated():

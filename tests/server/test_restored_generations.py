@@ -105,7 +105,8 @@ def test_command_rewrites_the_files_of_a_resize_that_a_restore_has_undone(tmp_pa
             cluster.wipe_node(index)
         start_node(resources, tmp_path / "old/node.toml")
         arguments = ["resize", "--directory", tmp_path, addresses[0], *addresses[3:]]
-        run_command(*arguments, "--no-wait")
+        assert "has no archive" in run_command(*arguments, "--no-wait", exit_code=1)
+        run_command(*arguments, "--no-wait", "--no-archive")
         for index in (1, 2):
             start_node(resources, tmp_path / f"node-{index}/node.toml")
         run_command(*arguments)

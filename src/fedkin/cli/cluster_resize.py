@@ -11,7 +11,8 @@ from fedkin.cli.options.admin import print_table
 from fedkin.cli.options.cluster_directory import cluster_directory_option
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.config import load_config
-from fedkin.cluster.provision import ClusterDirectory
+from fedkin.cluster.predecessor import NO_ARCHIVE_FILE_NAME
+from fedkin.cluster.provision import ClusterDirectory, write_secret
 from fedkin.cluster.resize_targets import get_http_address, plan_members
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.members import Member
@@ -30,8 +31,14 @@ _COUNT_INTERVAL_S = 5.0
 @click.option(
     "--no-wait", "is_detached", is_flag=True, help="Begin the resize and exit. Repeat the command later."
 )
+@click.option(
+    "--no-archive",
+    "has_no_archive",
+    is_flag=True,
+    help="State, as in 'cluster init', that the cluster runs without an archive. It grows only after that.",
+)
 def resize_cluster(
-    addresses: tuple[str, ...], directory: Path, should_cancel: bool, is_detached: bool
+    addresses: tuple[str, ...], directory: Path, should_cancel: bool, is_detached: bool, has_no_archive: bool
 ) -> None:
     """Add, remove or replace nodes while the cluster serves.
 
@@ -45,6 +52,8 @@ def resize_cluster(
     if should_cancel:
         _cancel_resize(files)
         return
+    if has_no_archive and not files.load_configs()[0].archive:
+        write_secret(files.path / NO_ARCHIVE_FILE_NAME, b"")
     while True:
         with AdminClient.from_file(files.admin_path) as admin:
             if not (status := _begin_resize(admin, files, requested)).step:
@@ -95,11 +104,18 @@ def _begin_resize(admin: AdminClient, files: ClusterDirectory, requested: list[M
             )
         return status
     _update_files(files, status)
-    down_nodes = [node.index for node in admin.get_cluster_status().nodes if node.state == "unreachable"]
+    cluster_status = admin.get_cluster_status()
+    down_nodes = [node.index for node in cluster_status.nodes if node.state == "unreachable"]
     generation = status.last_generation + 1
     if not (members := plan_members(status.members, requested, generation, down_nodes)):
         return status
     files.validate_members(members)
+    is_stated = cluster_status.archive or (files.path / NO_ARCHIVE_FILE_NAME).exists()
+    if len(members) > len(status.members) and not is_stated:
+        raise click.ClickException(
+            "the cluster has no archive. After a growth, a minority on snapshots from before it can then "
+            "acknowledge uploads that are lost. Run 'fedkin cluster archive set', or add --no-archive"
+        )
     _verify_load_balancer(files, status.members, members)
     return admin.begin_resize(ResizeRequest(generation, members))
 

@@ -43,7 +43,7 @@ def _has_confirming_peer(config: NodeConfig, channel_name: str, min_reply: int =
     endpoint = Endpoint(config)
     indexes = [index for index in range(config.node_count) if index != config.node_index]
     with (
-        ThreadPoolExecutor(len(indexes)) as executor,
+        ThreadPoolExecutor(config.node_count) as executor,
         closing(ChannelGroup()) as group,
         suppress(TimeoutError),
     ):

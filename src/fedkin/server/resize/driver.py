@@ -102,12 +102,12 @@ class ResizeDriver:
                     _logger.info("resize_advanced", generation=record.generation, action=record.action)
 
     def _are_standbys_linked(self) -> bool:
-        """A `StandbyRecord` needs only outbound connections, and its machine may have failed since."""
+        """A `StandbyRecord` needs only outbound connections, and its machine or disk may fail later."""
         resize, statuses = self._context.state.cluster.resize, self._context.peers.get_inactive_statuses()
         assert resize
+        standbys = [statuses.get(node) for node in resize.replaced_nodes]
         return all(
-            node in statuses and statuses[node].is_target_voting and not statuses[node].resize_error
-            for node in resize.replaced_nodes
+            each and each.is_target_voting and each.is_repaired and not each.resize_error for each in standbys
         )
 
     def _measure_wait_s(self, reachable_nodes: Collection[int], step_started_at: float) -> float:
