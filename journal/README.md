@@ -151,6 +151,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Separate machines and large fleets](scale.md) | Measures the removed sync paths of 0.1.0 and 0.2.0 |
 | [What the fixes cost a sync](cost-of-the-fixes.md) | |
 | [The Vendor load on separate machines](vendor-load.md) | |
+| [Where the time of the closing burst goes](time-breakdown.md) | |
 | [The bottleneck of the Vendor load](vendor-bottleneck.md) | |
 | [The performance figures of release 0.3.0](figures-of-0.3.0.md) | |
 | [Forecast results by release](forecast-results.md) | |
