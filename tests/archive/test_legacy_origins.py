@@ -11,6 +11,7 @@ from tests.archive.clusters import (
     resume_federation,
     revoke_client,
 )
+from tests.http.raw_client import RawClient
 
 
 def create_legacy_federation(cluster, path):
@@ -36,6 +37,20 @@ def test_unrelated_federations_of_one_name_have_separate_chains(tmp_path):
             assert successor.admin.get_take_over_plan("chain", checks_owner=False).head.history_id == (
                 owner.admin.get_phase("chain").history_id
             )
-            assert resume_federation(successor).status == 200
+            assert resume_federation(successor, trusts_credentials=True).status == 200
             assert [get_read_status(successor, each) for each in first_clients] == [401, 200]
             transfer.back_up_federation(successor.admin, "chain", tmp_path / "first")
+
+
+def test_named_token_does_not_open_an_unrelated_federation_without_an_origin(tmp_path):
+    with LocalCluster(1) as cluster, LocalCluster(1) as other:
+        create_legacy_federation(cluster, tmp_path / "own")
+        create_legacy_federation(other, tmp_path / "other")
+        token, _ = cluster.admin.create_token("tenant", "owner", federation="chain")
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "own")
+        for file_name, expected_status in ("own", 200), ("other", 401):
+            transfer.restore_federation(cluster.admin, tmp_path / file_name, replaces=True)
+            assert (
+                RawClient(cluster, token).send("GET", "/v1/federations/chain/clients").status
+                == expected_status
+            )

@@ -184,7 +184,12 @@ def test_rehearsal_writes_nothing_even_while_the_owner_is_stopped(source, tmp_pa
     with copy_context as copy:
         assert send_admin_request(copy, "DELETE", "/clients/b/data?confirm=b").status == 202
         assert resume_federation(copy, is_rehearsal=True).status == 200
-        assert [get_read_status(copy, each) for each in clients[:3]] == [401, 401, 200]
+        assert [bool(each.token_hash) for each in copy.admin.list_clients("chain")[:3]] == [
+            False,
+            False,
+            True,
+        ]
+        assert [get_read_status(copy, each) for each in clients[:3]] == [503] * 3
         assert send_admin_request(copy, "DELETE", "/clients/c/data?confirm=c").status == 200
         transfer.back_up_federation(copy.admin, "chain", tmp_path / "rehearsal-backup")
         kill_nodes(copy)
@@ -260,7 +265,9 @@ def test_destination_of_a_move_becomes_the_owner(destination_archive, tmp_path):
         with restore_backup(tmp_path / "backup", source.archive) as restored:
             resume_federation(restored).assert_error(409, "conflict", "has moved")
     with restore_backup(tmp_path / "backup", destination.archive) as restored:
-        assert resume_federation(restored).status == 200
+        if is_unknown := destination_archive == "second":  # A restore lies between the backup and that chain.
+            resume_federation(restored).assert_error(409, "conflict", "--trust-credentials")
+        assert resume_federation(restored, trusts_credentials=is_unknown).status == 200
         assert [get_read_status(restored, each) for each in clients] == [401, 401, 401, 200]
 
 

@@ -4,6 +4,8 @@ import pytest
 
 from fedkin import ExpiredError
 from fedkin.client.transfer.backup import back_up_federation
+from fedkin.protocol.archive import TakeOverRequest
+from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from tests.client.fixtures import create_federation, single_node
 from tests.extension.fleet import EQUAL_WEIGHTS, check_model, create_parameters
@@ -59,8 +61,14 @@ def test_restore_without_the_federation_names_the_lost_extensions(create_federat
         client.sync(create_parameters(2, 1))
         admin.delete_federation(name, confirm=name)
         assert "lacks 2 extensions" in run_command(cluster, "federation", "restore", str(path))
-        for shape_index in (1, 2):
-            admin.extend_federation(name, create_parameters(shape_index))
         arguments = "resume", name, "--take-over", "--confirm", name, "--undelete", "--trust-credentials"
+        for shape_index in (1, 2):
+            output = run_command(cluster, "federation", *arguments, exit_code=1)
+            assert f"because it lacks {3 - shape_index} extensions" in output
+            if has_archive:
+                request = TakeOverRequest(admin.get_phase(name).generation, undeletes=True)
+                with pytest.raises(ConflictError, match="extensions"):
+                    admin.take_over_federation(name, request)
+            admin.extend_federation(name, create_parameters(shape_index))
         assert "extension" not in run_command(cluster, "federation", *arguments)
         check_model(admin, name, "a", client.sync(create_parameters(2, 2)), 2)

@@ -75,7 +75,7 @@ def test_clients_get_retryable_errors_throughout_a_restore(archive, first, name,
         client.send("GET", "/model").assert_error(503, UploadRefusedError.code, "restored")
         ImportStream(cluster.admin, transfer.verify_backup(path)[0])
         client.send("GET", "/model").assert_error(503, "overloaded", "imported")
-        assert "neighbor_count was changed to 7" in run_command(cluster, "federation", "restore", path)
+        assert "set neighbor_count to: 7" in run_command(cluster, "federation", "restore", path)
         client.send("GET", "/model").assert_error(503, UploadRefusedError.code, "suspended")
         resume_federation(cluster, name)
         assert client.send("GET", "/model").status == 200

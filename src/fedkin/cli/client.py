@@ -25,6 +25,7 @@ from fedkin.client.admin.enrollment import (
     enroll_into_directory,
     load_existing_file,
     lock_directory,
+    read_token_hashes,
     rotate_into_directory,
 )
 from fedkin.client.credentials import Credentials
@@ -168,13 +169,14 @@ def rotate_clients(
     """
     if not client_ids:
         raise click.UsageError("give CLIENT_IDS or --list")
+    generations = None
     if len(client_ids) == 1:
         admin.get_client_status(federation, client_ids[0])  # A mistyped id must not enroll a new client.
     else:
-        client_ids = _select_valid_ids(admin, federation, client_ids)
+        client_ids = list(generations := _select_valid_clients(admin, federation, client_ids))
     old = [load_existing_file(output_directory, federation, each) for each in client_ids]
     new = list(map(generate_credentials, client_ids))
-    rotate_into_directory(admin, federation, new, output_directory)
+    rotate_into_directory(admin, federation, new, output_directory, generations)
     if len(new) == 1:
         (client_id,) = client_ids
         click.echo(f"Wrote {output_directory / client_id}.toml; the previous token of {client_id} is invalid")
@@ -194,14 +196,16 @@ def rotate_clients(
         )
 
 
-def _select_valid_ids(admin: AdminClient, federation: str, client_ids: list[str]) -> list[str]:
-    """A list of the fleet may still have closed stores."""
-    token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
+def _select_valid_clients(admin: AdminClient, federation: str, client_ids: list[str]) -> dict[str, int]:
+    """Return the `credential_generation` of each. A list of the fleet may still have closed stores."""
+    clients = admin.list_clients(federation)
+    token_hashes = read_token_hashes(admin, federation, clients, needs_archive=True)
     if unknown_ids := [each for each in client_ids if each not in token_hashes]:
         raise NotFoundError(f"nothing was rotated, since {describe_client_ids(unknown_ids)} is not enrolled")
     if revoked_ids := [each for each in client_ids if not token_hashes[each]]:
         click.echo(f"Left revoked (a rotation of one client readmits it): {describe_client_ids(revoked_ids)}")
-    return [each for each in client_ids if token_hashes[each]]
+    generations = {client.client_id: client.credential_generation for client in clients}
+    return {each: generations.get(each, 0) for each in client_ids if token_hashes[each]}
 
 
 @command.command("revoke")

@@ -422,14 +422,14 @@ def _print_missing_changes(
     for rollback in [] if skips_rollbacks else missing.rollbacks:
         click.echo(f"  rolled back to: {format_time(rollback.point_time_ms / 1000)}, so its clients reload")
     for key, value in missing.settings.items():
-        click.echo(f"The setting {key} was changed to {value}. Repeat that yourself.")
+        click.echo(f"  set {key} to: {value}")
     if missing.extension_count:
         click.echo(
-            f"The backup lacks {missing.extension_count} extensions of the model, so clients of those shapes "
-            "will be refused. Before 'resume', repeat each 'extend' or 'extend-catalog' with the same file."
+            f"The backup lacks {missing.extension_count} extensions of the model, which clients "
+            "may use. Before 'resume', repeat each 'extend' or 'extend-catalog' with the same file."
         )
     if client_ids := missing.plan.unconfirmed_erasure_ids:
-        click.echo(f"ANOTHER CLUSTER has erased these clients after its take-over: {', '.join(client_ids)}.")
+        click.echo(f"ANOTHER CLUSTER has erased these clients: {', '.join(client_ids)}.")
     if missing.plan.unarchived_sequences:
         click.echo(describe_unarchived_uploads(missing.plan))
     if missing.is_deleted:

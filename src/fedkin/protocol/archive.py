@@ -163,11 +163,19 @@ class TakeOverPlan(Struct, frozen=True):
     """Describes another cluster, or history of this one, that may serve the federation and is not known to
     have given it up."""
     unconfirmed_erasure_ids: list[str] = []
-    """Those of `erased_ids` that a cluster erased which took the federation from this one."""
+    """Those of `erased_ids` that a cluster erased which took the federation from this one, or which may have
+    held an unrelated copy."""
     unarchived_sequences: dict[str, int] = {}
     """After another cluster's take-over, by client_id, a latest upload that this cluster's backup lacks."""
     required_omission: str = ""
     """The first latest upload or input of a model that the restore has left out."""
+    later_settings: FederationSettings | None = None
+    """Those of `head`, if it is later than the federation's state."""
+    kept_setting_names: list[str] = []
+    """The settings that were changed during the suspension, and so outrank later ones."""
+    missing_extension_count: int = 0
+    blocks_move: bool = False
+    """Whether the archive has changes that the federation's unfinished import does not descend from."""
 
 
 class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -194,7 +202,9 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     confirmed_erasure_ids: list[str] = []
     """Those of the plan's `unconfirmed_erasure_ids` whose erasure is to be repeated."""
     accepts_missing: bool = False
-    """Serve it despite the plan's `required_omission`."""
+    """Serve it despite the plan's `required_omission` and `missing_extension_count`."""
+    later_settings: FederationSettings | None = None
+    """Those that the sender knows of. The plan's outrank them."""
 
 
 class TakeOverResult(Struct, frozen=True):

@@ -1,7 +1,10 @@
 """The statements that the resumption of a federation needs. The node enforces them, and the command too."""
 
+from msgspec.structs import asdict, replace
+
 from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, UnavailableError
+from fedkin.protocol.messages import FederationSettings
 
 
 def describe_unknown_changes(plan: TakeOverPlan) -> str | None:
@@ -15,6 +18,25 @@ def describe_unknown_changes(plan: TakeOverPlan) -> str | None:
         "unreachable": f"the archive is unreachable ({plan.cause})",
         "incomplete": f"the archive is incomplete ({plan.cause})",
     }.get(plan.chain_state)
+
+
+def list_changed_settings(first: FederationSettings, second: FederationSettings) -> list[str]:
+    return [name for name, value in asdict(first).items() if getattr(second, name) != value]
+
+
+def merge_settings(
+    current: FederationSettings, plan: TakeOverPlan, local_settings: FederationSettings | None
+) -> FederationSettings:
+    """Return the settings after the resumption. Of two retentions it keeps the longer one."""
+    if not (later := plan.later_settings or local_settings):
+        return current
+    later = replace(
+        later,
+        upload_retention_s=max(later.upload_retention_s, current.upload_retention_s),
+        history_retention_s=max(later.history_retention_s, current.history_retention_s),
+    )
+    kept_names = "encoding", "running_statistics", *plan.kept_setting_names
+    return replace(later, **{name: getattr(current, name) for name in kept_names})
 
 
 def check_statements(
@@ -53,11 +75,18 @@ def check_statements(
             f"its restore has left out a part of a damaged backup ({plan.required_omission}): repair the "
             "archive and restore it again, or pass --accept-missing"
         )
+    if plan.missing_extension_count and not request.accepts_missing:
+        options += ["--accept-missing"] * (not plan.required_omission)
+        reasons.append(
+            f"it lacks {plan.missing_extension_count} extensions of the model: first repeat each 'fedkin "
+            "federation extend' or 'extend-catalog' with the same file, or if that is lost, pass "
+            "--accept-missing, which refuses the clients of those shapes"
+        )
     decided_ids = {*request.skipped_erasure_ids, *request.confirmed_erasure_ids}
     if client_ids := [each for each in plan.unconfirmed_erasure_ids if each not in decided_ids]:
         options += [f"--confirm {each}" for each in (name, *client_ids)]
         reasons.append(
-            f"the cluster that took it over has erased {', '.join(client_ids)}, whose data is still here: "
+            f"another cluster has erased {', '.join(client_ids)}, whose data is still here: "
             "pass --confirm CLIENT_ID or --skip-erasure CLIENT_ID for each"
         )
     if reasons:

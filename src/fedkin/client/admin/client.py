@@ -142,7 +142,7 @@ class AdminClient(TokenApi, ReplacementApi):
                 raise
             return
         if not status:  # An earlier attempt may have been interrupted.
-            self.local_files.save_end(name, "deleted")
+            self.local_files.confirm_deletion(name)
         self.wait_for_archive(name, invalidates_tokens=True)
 
     def enroll_clients(
@@ -184,11 +184,13 @@ class AdminClient(TokenApi, ReplacementApi):
         replace: bool = False,
         should_wait: bool = True,
         partition: str = "",
+        expected_generations: Mapping[str, int] | None = None,
     ) -> None:
         """Make tokens valid, in atomic batches. Without `replace`, an existing other token is a conflict.
 
         Without `should_wait`, the change is complete only once `wait_for_changes` returns. `partition` is
-        that of the new clients.
+        that of the new clients. A replacement is a conflict if a client's `credential_generation` is not in
+        `expected_generations`, which by default is read now.
         """
         if len({item.client_id for item in credentials}) < len(credentials):
             raise InvalidRequestError("client_ids contains duplicates")
@@ -196,7 +198,7 @@ class AdminClient(TokenApi, ReplacementApi):
         if token_hashes:
             if not replace:  # After a rollback, an enrollment would outrank a saved revocation.
                 self.local_files.check_enrollment(federation, token_hashes)
-            self._set_token_hashes(federation, token_hashes, replace, partition)
+            self._set_token_hashes(federation, token_hashes, replace, partition, expected_generations)
             if should_wait:
                 self.wait_for_changes(federation, invalidates_tokens=replace)
 
@@ -316,11 +318,17 @@ class AdminClient(TokenApi, ReplacementApi):
         ).resume_federation(confirm_changes)
 
     def _set_token_hashes(
-        self, federation: str, token_hashes: dict[str, str], replace: bool, partition: str
+        self,
+        federation: str,
+        token_hashes: dict[str, str],
+        replace: bool,
+        partition: str,
+        generations: Mapping[str, int] | None,
     ) -> None:
         status, items = self.get_phase(federation), list(token_hashes.items())
         path = add_query(f"{get_path(federation)}/credentials", history_id=status.history_id, should_wait=0)
-        generations = self._read_generations(federation, list(token_hashes)) if replace else {}
+        if generations is None:
+            generations = self._read_generations(federation, list(token_hashes)) if replace else {}
         for start in range(0, len(items), MAX_CREDENTIAL_COUNT):
             group = dict(items[start : start + MAX_CREDENTIAL_COUNT])
             expected = {client_id: generations[client_id] for client_id in group if generations}

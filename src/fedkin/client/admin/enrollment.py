@@ -6,7 +6,7 @@ The caller holds `lock_directory` on the output directory.
 import contextlib
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,8 +14,8 @@ import msgspec
 
 from fedkin.client.admin.client import AdminClient
 from fedkin.client.credentials import Credentials, encode_credentials, load_credentials
-from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
-from fedkin.protocol.errors import ConfigurationError, FedkinError
+from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, ClientSummary
+from fedkin.protocol.errors import ConfigurationError, FedkinError, UnavailableError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import follow_link, sync_directory
 from fedkin.protocol.names import hash_token
@@ -34,6 +34,19 @@ class EnrollmentReport:
     revoked: list[str] = field(default_factory=list)
 
 
+def read_token_hashes(
+    admin: AdminClient, federation: str, clients: Sequence[ClientSummary], *, needs_archive: bool = False
+) -> dict[str, str | None]:
+    """Return those of `clients` by client_id, with the changes that a suspended federation lacks."""
+    token_hashes = {client.client_id: client.token_hash for client in clients}
+    if admin.get_phase(federation).phase == "suspended":
+        missing = admin.find_missing_changes(federation)
+        if needs_archive and missing.plan.chain_state == "unreachable":
+            raise UnavailableError(f"the revoked clients are unknown, since {missing.unknown_cause}")
+        token_hashes |= {**dict.fromkeys(missing.revoked_ids), **missing.token_hashes}
+    return token_hashes
+
+
 def enroll_into_directory(
     admin: AdminClient,
     federation: str,
@@ -46,10 +59,7 @@ def enroll_into_directory(
 
     Each file is on disk before its token becomes valid, and a later run registers the files it finds.
     """
-    token_hashes = {client.client_id: client.token_hash for client in admin.list_clients(federation)}
-    if admin.get_phase(federation).phase == "suspended":  # Its `resume` will add the missing clients.
-        missing = admin.find_missing_changes(federation)
-        token_hashes |= {**dict.fromkeys(missing.revoked_ids), **missing.token_hashes}
+    token_hashes = read_token_hashes(admin, federation, admin.list_clients(federation))
     report, has_lifetime = EnrollmentReport(), admin.get_federation(federation).settings.token_lifetime_s
     unregistered: list[Credentials] = []
     unsaved: list[Credentials] = []
@@ -83,9 +93,14 @@ def enroll_into_directory(
 
 
 def rotate_into_directory(
-    admin: AdminClient, federation: str, credentials: Sequence[Credentials], output_directory: Path
+    admin: AdminClient,
+    federation: str,
+    credentials: Sequence[Credentials],
+    output_directory: Path,
+    expected_generations: Mapping[str, int] | None = None,
 ) -> None:
     """Make `credentials` their clients' only valid ones. The old files stay until they are."""
+    _check_no_real_files(admin, federation, credentials, output_directory)
     target_paths = [follow_link(_get_path(output_directory, each.client_id)) for each in credentials]
     pending_paths = [path.with_name(f"{path.name}.new") for path in target_paths]
     directories = {path.parent for path in target_paths}
@@ -95,7 +110,13 @@ def rotate_into_directory(
     for directory in directories:
         sync_directory(directory)
     try:
-        admin.register_credentials(federation, credentials, replace=True, should_wait=False)
+        admin.register_credentials(
+            federation,
+            credentials,
+            replace=True,
+            should_wait=False,
+            expected_generations=expected_generations,
+        )
     except FedkinError as error:
         if error.is_retryable or len(credentials) > MAX_CREDENTIAL_COUNT:
             others = " or its siblings" * (len(credentials) > 1)
@@ -114,6 +135,32 @@ def lock_directory(output_directory: Path) -> contextlib.closing[FileLock]:
     """Create the directory and exclude other runs, which could replace the file of a valid token."""
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     return contextlib.closing(FileLock.acquire(output_directory))
+
+
+def _check_no_real_files(
+    admin: AdminClient, federation: str, credentials: Sequence[Credentials], output_directory: Path
+) -> None:
+    """A running client adopts a replaced file, so a copy must not overwrite one of the real federation."""
+    status = admin.get_phase(federation)
+    if status.archive_state != "rehearsal" and status.phase != "suspended":
+        return
+    files = (load_existing_file(output_directory, federation, each.client_id) for each in credentials)
+    if not (saved := list(filter(None, files))):
+        return
+    if status.archive_state == "rehearsal":
+        clients, cause = admin.list_clients(federation), "this is a rehearsal"
+        own_ids = {each.client_id for each in clients if each.credential_time_ms > status.counter_floor}
+        endpoints = credentials[0].endpoints
+        saved = [each for each in saved if each.client_id not in own_ids or each.endpoints != endpoints]
+    elif admin.get_take_over_plan(federation, checks_owner=True).is_owner_running:
+        cause = "another cluster serves the federation"
+    else:
+        return
+    if saved:
+        raise ConfigurationError(
+            f"nothing was rotated, because {cause}, and {_get_path(output_directory, saved[0].client_id)} "
+            "may be a real client's file: choose another --output-directory"
+        )
 
 
 def _save_in_bulk(credentials: Sequence[Credentials], output_directory: Path) -> None:

@@ -71,6 +71,8 @@ class LocalFiles:
         state = SavedState.from_clients(time_s, name, status, clients)
         with _warn_if_unsaved(is_required):
             self._states.save_state(state, merge_states)
+            if overwrites:
+                self._states.remove_deletion_marks(state)
         return cause
 
     def save_resumption(self, name: str, suspended: PhaseStatus) -> None:
@@ -152,7 +154,13 @@ class LocalFiles:
             if path:
                 path.unlink(missing_ok=True)
             raise
-        self.save_end(name, "deleted")
+        self.confirm_deletion(name)
+
+    def confirm_deletion(self, name: str) -> None:
+        """Call it once the cluster has reported the deletion. It ends only a state that has a mark."""
+        states = self._states
+        if states and any(map(states.list_deletion_marks, self._list_serving_states(name))):
+            self.save_end(name, "deleted")
 
     def list_lost_federations(self, present_names: Collection[str]) -> list[str]:
         """Return those that have served in this cluster, which has no record of them."""
@@ -187,8 +195,12 @@ class LocalFiles:
         if not (found := self._find_states(name, status, clients)):
             return LocalChanges()
         # The last restore has the highest floor, whatever the workstations' clocks say.
-        states = sorted((state for _, state in found), key=lambda each: (each.counter_floor, each.time_s))
+        states = sorted(
+            (state for _, state in found),
+            key=lambda each: (bool(each.time_s), each.counter_floor, each.time_s),
+        )
         changes = functools.reduce(SavedState.add_credentials, reversed(states)).create_changes(clients)
+        changes.counter_floor = max(each.counter_floor for each in states)
         changes.extension_count = max(each.extension_count for each in states)
         changes.is_deleted = any(
             state.end == "deleted" or directory.list_deletion_marks(state) for directory, state in found

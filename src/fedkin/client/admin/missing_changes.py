@@ -9,7 +9,7 @@ from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
-from fedkin.protocol.take_over import describe_unknown_changes
+from fedkin.protocol.take_over import describe_unknown_changes, list_changed_settings, merge_settings
 from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus
 
 
@@ -26,6 +26,7 @@ class LocalChanges:
     warnings: list[str] = field(default_factory=list)
     extension_count: int = 0
     rollback_log: list[LoggedRollback] = field(default_factory=list)
+    settings_generation: int = 0
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
         for client_id, state in states.items():
@@ -66,21 +67,29 @@ class MissingChanges:
         return None if self.status.archive_state == "rehearsal" else cause
 
     @property
+    def local_settings(self) -> FederationSettings | None:
+        """The saved settings, if they are later than the federation's."""
+        if self.status.has_served:  # Only a rollback of its disks makes it older.
+            is_later = self.local.settings_generation > self.status.settings_generation
+        else:
+            is_later = self.local.time_s >= self.report.time_s
+        return self.local.settings if is_later else None
+
+    @property
     def settings(self) -> dict[str, object]:
-        """The settings that had other values after the backup. They are reported, and not repeated."""
-        local_settings = self.local.settings if self.local.time_s >= self.report.time_s else None
-        if not (latest := self.plan.head.settings if self.plan.head else local_settings):
+        """The settings that the resumption changes, with their new values."""
+        if not (current := self.status.settings):
             return {}
-        restored = msgspec.to_builtins(self.status.settings)
-        return {
-            key: value for key, value in msgspec.to_builtins(latest).items() if restored.get(key) != value
-        }
+        merged = merge_settings(current, self.plan, self.local_settings)
+        values = msgspec.to_builtins(merged)
+        return {name: values.get(name) for name in list_changed_settings(current, merged)}
 
     @property
     def extension_count(self) -> int:
-        """The number of later extensions. They are reported, since neither source has their parameters."""
-        latest_count = self.plan.head.extension_count if self.plan.head else self.local.extension_count
-        return max(0, latest_count - self.status.extension_count)
+        """The number of later extensions. Neither source has their parameters."""
+        return max(
+            self.plan.missing_extension_count, self.local.extension_count - self.status.extension_count
+        )
 
     @property
     def rollbacks(self) -> list[LoggedRollback]:

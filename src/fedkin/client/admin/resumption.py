@@ -83,6 +83,7 @@ class Resumption:
             takes_over=self.takes_over and bool(missing.plan.other_owner),
             confirmed_erasure_ids=confirmed_ids,
             accepts_missing=self.accepts_missing,
+            later_settings=missing.local_settings if missing.settings else None,
         )
 
     def find_missing_changes(self) -> MissingChanges:
@@ -111,7 +112,8 @@ class Resumption:
         if unknown_ids := set(self.skipped_erasure_ids) - set(missing.erased_ids):
             raise InvalidRequestError(f"there is no erasure of client {min(unknown_ids)!r} to skip")
         if not self.is_rehearsal and missing.status.archive_state != "rehearsal":
-            check_statements(self.name, missing.plan, request, is_deleted=missing.is_deleted)
+            plan = replace(missing.plan, missing_extension_count=missing.extension_count)
+            check_statements(self.name, plan, request, is_deleted=missing.is_deleted)
 
     def _repeat_local_changes(self, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""

@@ -55,6 +55,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     rollback_log: RollbackLog = []
     source_id: str = ""
     """Of the import, if any."""
+    settings_generation: Counter = 0
     is_partial: bool = False
     """Whether it has only the changes during one suspension. It has a file of its own then."""
 
@@ -79,6 +80,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             extension_count=status.extension_count,
             rollback_log=status.rollback_log,
             source_id=status.source_id or "",
+            settings_generation=status.settings_generation,
         )
 
     def add_credentials(self, other: "SavedState") -> "SavedState":
@@ -92,6 +94,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             dict(self.credentials), self.time_s, self.counter_floor, self.settings, self.end == "deleted"
         )
         changes.extension_count, changes.rollback_log = self.extension_count, self.rollback_log
+        changes.settings_generation = self.settings_generation
         for client in clients:
             if client.erased_sequence < self.undated_erasures.get(client.client_id, 0):
                 changes.add_states({client.client_id: CredentialState(0, 0, None, 1)})

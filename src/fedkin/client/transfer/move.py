@@ -11,7 +11,7 @@ import msgspec
 from fedkin.client.admin import AdminClient
 from fedkin.client.sync.following import check_tls_kept
 from fedkin.client.transfer.backlog import BacklogError
-from fedkin.client.transfer.move_checks import check_location
+from fedkin.client.transfer.move_checks import check_archive, check_location
 from fedkin.client.transfer.page_streams import (
     BackfillStream,
     ExportStream,
@@ -66,7 +66,7 @@ def move_federation(
     if status.phase != "moved":
         source.local_files.check_federation(name)
         export, importer = _start_copy(source, destination, name, on_progress)
-        summary, paused_at, status = _hand_over(source, export, importer, location, on_progress)
+        summary, paused_at, status = _hand_over(source, destination, export, importer, location, on_progress)
         import_id: str | None = importer.status.history_id
     elif (import_id := _recover_import(source, destination, name, status, on_progress)) is not None:
         # This excludes a concurrent `cancel_move` that has found no import.
@@ -196,6 +196,7 @@ def _recover_import(
 
 def _hand_over(
     source: AdminClient,
+    destination: AdminClient,
     export: ExportStream,
     importer: ImportStream,
     location: Location,
@@ -205,6 +206,7 @@ def _hand_over(
     name = export.definition.name
     for _ in range(_MAX_PAUSE_COUNT):
         _catch_up(export, importer)
+        check_archive(destination, name)
         on_progress("Pausing the source")
         status, paused_at = source.get_phase(name), time.monotonic()
         if status.history_id != export.definition.source_id:

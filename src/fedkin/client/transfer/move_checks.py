@@ -1,7 +1,7 @@
-"""Checks that the addresses which clients get in a move lead to its destination."""
+"""Checks a move's destination while the source still serves."""
 
 from fedkin.client.admin import AdminClient
-from fedkin.protocol.errors import ConfigurationError, FedkinError
+from fedkin.protocol.errors import ConfigurationError, ConflictError, FedkinError
 from fedkin.protocol.messages import Location
 
 _PROBE_TIMEOUT_S = 5.0
@@ -21,3 +21,13 @@ def check_location(destination: AdminClient, location: Location) -> None:
                 f"endpoint {url} does not lead to the destination: {error}. Correct it, or pass "
                 "--skip-endpoint-check if only the clients can reach it"
             ) from error
+
+
+def check_archive(destination: AdminClient, name: str) -> None:
+    """Raise if the destination would suspend the import as soon as it serves."""
+    if destination.get_take_over_plan(name, checks_owner=False).blocks_move:
+        raise ConflictError(
+            f"federation {name!r} stays in the source, because the destination's archive has changes of "
+            "another copy of it, which the source lacks. Run 'move --cancel'. Then give the destination "
+            "another archive, or suspend the source, and restore and resume its backup in the destination"
+        )

@@ -6,6 +6,7 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ChainClaimRecord, ChainConfirmationRecord, ChainConflictRecord, HistoryKey
 from fedkin.ledger.state import Federation, ImportProgress, LedgerState
 from fedkin.protocol.archive import ControlRecord, get_record_key
+from fedkin.protocol.transfer import is_move_source
 from fedkin.server.archive.objects import ArchiveObjects
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_time_ms
@@ -18,10 +19,13 @@ def may_continue_chain(state: LedgerState, federation: Federation, head: Control
 
     That is so after a move, and after a reset. Any other record shows a rollback or a second owner.
     """
-    lifecycle = federation.lifecycle
-    is_source = lifecycle.imported is not None and _precedes_import(head, lifecycle.imported)
-    is_predecessor = is_source or head.phase == "moved" or head.writer_id == state.cluster.archive.writer_id
-    return is_predecessor and head.credential_time_ms <= lifecycle.credential_time_ms
+    lifecycle, imported = federation.lifecycle, federation.lifecycle.imported
+    is_own = head.writer_id == state.cluster.archive.writer_id
+    if is_own and head.phase == "deleted" and imported and is_move_source(imported.source_id):
+        return True  # This cluster gave up another copy, while the source of the move went on serving.
+    is_predecessor = is_own or head.phase == "moved" or bool(imported and _precedes_import(head, imported))
+    imported_time_ms = imported.summary.credential_time_ms if imported and imported.summary else 0
+    return is_predecessor and head.credential_time_ms <= max(lifecycle.credential_time_ms, imported_time_ms)
 
 
 def _precedes_import(head: ControlRecord, imported: ImportProgress) -> bool:

@@ -130,6 +130,12 @@ class ArchiveObjects:
         content.credentials = dict(reversed(credentials.items()))
         return content
 
+    async def iterate_records(self, name: str, origin_id: str) -> AsyncIterator[ControlRecord]:
+        """Yield the readable records of all owners, the last one first."""
+        indexes = await self._list_indexes(name, origin_id)
+        async for record in self._read_records(name, origin_id, indexes[::-1], ChainContent(0)):
+            yield record
+
     async def find_archived_overrides(
         self, federation: Federation, origin_id: str, history_id: str
     ) -> set[str]:
@@ -139,8 +145,9 @@ class ArchiveObjects:
         """
         name, overriding_ids = federation.name, set(federation.lifecycle.overriding_client_ids)
         superseded_ids, known_token_ids, reused_token_ids = set[str](), set[str](), set[str]()
-        indexes = await self._list_indexes(name, origin_id) if overriding_ids else []
-        async for record in self._read_records(name, origin_id, indexes[::-1], ChainContent(0)):
+        if not overriding_ids:
+            return set()
+        async for record in self.iterate_records(name, origin_id):
             for client_id in overriding_ids.intersection(record.credentials):
                 archived, client = record.credentials[client_id], federation.clients[client_id]
                 is_earlier = archived.time_ms < client.credential_time_ms

@@ -231,7 +231,8 @@ class ArchiveService:
                     each.lifecycle.needs_chain for each in self._context.state.federations.values()
                 ):
                     self._is_check_skipped = True
-                    return not self._context.state.cluster.archive.writer_id
+                    cluster = self._context.state.cluster
+                    return not (cluster.archive.writer_id or cluster.tokens)
                 if self.error and time.monotonic() >= logged_at + _LOG_INTERVAL_S:
                     logged_at = time.monotonic()
                     hint = "if no disk was rolled back, 'fedkin cluster archive skip-check' serves without it"

@@ -32,14 +32,18 @@ from fedkin.server.node import Node
 from fedkin.server.operations.extensions import extend_federation
 from fedkin.server.operations.finalization import finalize_upgrade
 from fedkin.server.operations.preconditions import Precondition
+from fedkin.server.state.phases import get_time_ms
 from fedkin.server.state.visibility import filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
+from fedkin.server.transfer.take_over import TakeOverService
 
 FEDERATION_PATH = "/v1/federations/{federation}"
 MAX_SETTINGS_BYTES = 16 * 2**10
 MAX_CREDENTIALS_BYTES = 384 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
 MAX_SHARD_COUNT = 256
+_MAX_CLOCK_ERROR_MS = 1000 * 365 * 24 * 3600 * 1000
+"""Each later change gets a later time, so a logged one must leave room below `MAX_COUNTER`."""
 
 _logger = structlog.get_logger()
 
@@ -47,6 +51,7 @@ _logger = structlog.get_logger()
 class AdminRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._take_over = TakeOverService(node)
 
     @route("GET", "/v1/federations", "viewer", list[FederationInfo], is_filtered=True)
     async def list_federations(self, request: Request) -> Response:
@@ -126,9 +131,8 @@ class AdminRoutes:
             raise InvalidRequestError(f"confirm must be the federation's name, {name!r}")
         await self._node.admin.wait_until_current()
         await self._node.archive.check_deletion(name)
-        await self._node.admin.delete_federation(
-            name, _get_change_precondition(request), get_credential_time(request)
-        )
+        time_ms = await self._take_over.check_removal(name, get_credential_time(request), is_deletion=True)
+        await self._node.admin.delete_federation(name, _get_change_precondition(request), time_ms)
         _logger.info("federation_deleted", federation=name)
         return await self._finish_change(name)
 
@@ -237,6 +241,12 @@ class AdminRoutes:
         """
         name = request.get_name("federation")
         changes = decode_json("body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), LoggedChanges)
+        max_time_ms = get_time_ms() + _MAX_CLOCK_ERROR_MS
+        for client_id, state in changes.states.items():
+            if (time_ms := max(state.time_ms, state.erased_time_ms, state.partition_time_ms)) > max_time_ms:
+                raise InvalidRequestError(
+                    f"the time {time_ms} of client {client_id!r} is above {max_time_ms}"
+                )
         dependent_ids = await self._node.credentials.repeat_changes(
             name, changes.states, get_precondition(request)
         )

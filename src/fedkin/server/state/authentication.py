@@ -21,7 +21,13 @@ from fedkin.protocol.schema import Schema
 from fedkin.protocol.shapes import Shapes
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.state.phases import check_active, check_not_moved, check_not_restoring, get_time_ms
+from fedkin.server.state.phases import (
+    check_active,
+    check_not_moved,
+    check_not_restoring,
+    check_rehearsal_token,
+    get_time_ms,
+)
 
 
 class Caller(Struct, frozen=True):
@@ -138,6 +144,7 @@ def _find_caller(
             f"the token is not valid for client {client_id!r} of federation {federation!r}: "
             "it is wrong, replaced or revoked, the client is not enrolled, or the federation was deleted"
         )
+    check_rehearsal_token(runtime.federation, client.credential_time_ms)
     is_renewal_due = False
     if lifetime_s := runtime.federation.settings.token_lifetime_s:
         time_ms = get_token_time_ms(token)

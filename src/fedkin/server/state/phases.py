@@ -44,10 +44,23 @@ def check_not_restoring(state: LedgerState, name: str, replaces_cluster: bool) -
     if federation := state.federations.get(name):
         if federation.lifecycle.phase in ("importing", "suspended"):
             check_active(federation)
+        check_rehearsal_token(federation, 0)
     elif name in state.cluster.abandoned_imports:
         raise UploadRefusedError(f"the move or restore of federation {name!r} to this cluster was cancelled")
     elif replaces_cluster and name not in state.cluster.deleted_federations:
         raise UploadRefusedError(f"federation {name!r} has not been restored in this cluster yet")
+
+
+def check_rehearsal_token(federation: Federation, credential_time_ms: int) -> None:
+    """A rehearsal has the real CA and tokens, so a real client can reach it at a former node's address.
+
+    The error is retryable, so that such a client goes on to its next endpoint.
+    """
+    if federation.lifecycle.is_rehearsal and credential_time_ms <= federation.lifecycle.counter_floor:
+        raise UploadRefusedError(
+            f"federation {federation.name!r} is a rehearsal here, which accepts only the tokens that "
+            "'fedkin client rotate' or 'enroll' has issued in it since its 'resume'"
+        )
 
 
 def check_active(federation: Federation) -> None:

@@ -11,6 +11,7 @@ from fedkin.ledger.records import (
     ImportPageRecord,
     ImportRowsRecord,
     ImportUploadsRecord,
+    TokenRevocationRecord,
 )
 from fedkin.ledger.rules.ages import find_age
 from fedkin.ledger.rules.backfill import list_position_marks
@@ -25,6 +26,7 @@ from fedkin.protocol.transfer import (
     ImportStatus,
     PageRows,
     UploadBatch,
+    get_backup_history_id,
 )
 from fedkin.server.node import Node
 from fedkin.server.operations.admin import create_deletion_record
@@ -38,12 +40,14 @@ from fedkin.server.transfer.import_steps import (
     store_uploads,
     wait_for_upload,
 )
+from fedkin.server.transfer.take_over import TakeOverService
 
 
 class Importer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._context = node.context
+        self._take_over = TakeOverService(node)
 
     async def start_import(
         self,
@@ -63,11 +67,16 @@ class Importer:
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
         if old and (self._get_history_id(old) == replaced_history_id or _is_outdated(old, definition)):
-            deletions = [replace(create_deletion_record(old), expected_credential_time_ms=credential_time_ms)]
+            deletion = create_deletion_record(old)
+            credential_time_ms = await self._take_over.check_removal(
+                name, credential_time_ms, is_deletion=False
+            )
+            deletions = [replace(deletion, expected_credential_time_ms=credential_time_ms)]
         if old and deletions and (extended := _add_later_shapes(definition, old)):
             with reject_invalid():
                 shapes = await asyncio.to_thread(check_export_definition, definition := extended)
         if deletions or not old:
+            await self._revoke_ambiguous_tokens(definition, old)
             payload, settings = view_bytes(definition.initial_payload), definition.settings
             await self._node.admin.commit_creation(
                 name,
@@ -136,6 +145,15 @@ class Importer:
                 name, rows.summary, rows.next_cursor, rows.is_complete, history, rows.upload_ages
             ),
         )
+
+    async def _revoke_ambiguous_tokens(self, definition: ExportDefinition, old: Federation | None) -> None:
+        """Without an `origin_id`, only the backup's history shows that the named tokens are its own."""
+        backup_id = get_backup_history_id(definition.source_id).partition(".")[0]
+        if definition.origin_id or (old and self._get_history_id(old).partition(".")[0] == backup_id):
+            return
+        for token in list(self._context.state.cluster.tokens.values()):
+            if (token.federation, token.origin_id, token.is_revoked) == (definition.name, "", False):
+                await self._context.ledger.commit(TokenRevocationRecord(token.token_hash))
 
     async def _start_backfill(self, federation: Federation, base: ExportBase) -> None:
         """Empty records advance the log past the positions that the old lineages will get."""

@@ -8,8 +8,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedkin.attention import validate_settings
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
-from fedkin.ledger.records import ChainClaimRecord, PhaseRecord
+from fedkin.ledger.records import ChainClaimRecord, PhaseRecord, SettingsRecord
 from fedkin.ledger.state import Client, Federation
 from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, CredentialState
@@ -23,9 +24,10 @@ from fedkin.protocol.archive import (
     WriterProgress,
 )
 from fedkin.protocol.errors import ConfigurationError, ConflictError, UnavailableError
-from fedkin.protocol.take_over import check_statements
+from fedkin.protocol.take_over import check_statements, merge_settings
 from fedkin.protocol.transfer import COUNTER_MARGIN, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
+from fedkin.server.archive.comparison import compare_with_chain, list_edited_settings
 from fedkin.server.archive.objects import RESET_ADVICE, ArchiveContentError
 from fedkin.server.archive.owners import OwnerMonitor, find_other_owner
 from fedkin.server.archive.writer import read_progress
@@ -73,8 +75,45 @@ class TakeOverService:
         status = create_phase_status(context.config, context.state, federation)
         return TakeOverResult(status, self._node.credentials.list_dependent_ids(name))
 
+    async def check_removal(
+        self, name: str, credential_time_ms: int | None, *, is_deletion: bool
+    ) -> int | None:
+        """Raise if the deletion or replacement of an unowned copy would lose an acknowledged change.
+
+        Return the `credential_time_ms` that the removal must expect, which is the caller's if it has one.
+        """
+        if not (federation := self._context.state.federations.get(name)):
+            return credential_time_ms
+        status = create_phase_status(self._context.config, self._context.state, federation)
+        if (status.phase, status.archive_state) != ("suspended", "unowned"):
+            return credential_time_ms
+        if credential_time_ms is None:
+            credential_time_ms = status.credential_time_ms
+        if not ((client_ids := _list_changed_clients(federation)) or is_deletion):
+            return credential_time_ms
+        plan = (await self._create_plan(federation, is_rehearsal=False)).plan
+        if plan.chain_state == "unreachable":
+            raise UnavailableError(
+                f"federation {name!r} is unchanged, since the archive is unreachable: {plan.cause}"
+            )
+        if plan.is_owner_running:  # Only this copy can be meant, and it has completed no change.
+            return credential_time_ms
+        if client_ids:
+            reason = f"only this copy has the changes of {len(client_ids):,} clients, such as {client_ids[0]}"
+        elif plan.head and plan.head.phase in ("active", "suspended"):
+            reason = (
+                "this copy cannot record its deletion, so the continuous backup and the tokens would stay"
+            )
+        else:
+            return credential_time_ms
+        raise ConflictError(
+            f"federation {name!r} was not {'deleted' if is_deletion else 'replaced'}, because {reason}. "
+            f"First run 'fedkin federation resume {name}', or with --rehearsal if only this copy is meant"
+        )
+
     async def _run_steps(self, name: str, request: TakeOverRequest, precondition: Precondition) -> None:
         federation = self._get_suspended_federation(name, precondition)
+        settings_generation = federation.settings_generation
         plan, states, archived_override_ids, origin_id, _ = await self._create_plan(
             federation, request.is_rehearsal
         )
@@ -97,6 +136,12 @@ class TakeOverService:
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
             await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
         federation = self._get_suspended_federation(name, precondition)
+        settings = merge_settings(federation.settings, plan, request.later_settings)
+        if settings != federation.settings:
+            validate_settings(settings)
+            await self._node.admin.commit_record(
+                SettingsRecord(name, settings_generation, settings, federation.lifecycle.history_key)
+            )
         archived_rollbacks = plan.head.rollback_log if plan.head else []
         await self._repeater.prepare_models(federation, archived_rollbacks, request, precondition)
         if is_real and (archiver := self._node.archive.archiver):
@@ -126,9 +171,16 @@ class TakeOverService:
 
     async def _create_plan(self, federation: Federation, is_rehearsal: bool) -> _Findings:
         """With `is_rehearsal`, it does not check whether another owner runs."""
+        context, archiver = self._context, self._node.archive.archiver
         try:
             findings = await self._read_archive(federation, is_rehearsal)
+            status = create_phase_status(context.config, context.state, federation)
             plan = _add_changes(federation, findings)
+            plan = replace(plan, kept_setting_names=list_edited_settings(federation, status))
+            if archiver and (head := plan.head):
+                plan = await compare_with_chain(
+                    archiver.objects, context.state, federation, status, plan, head
+                )
             if plan.chain_state != "unreachable" and not federation.lifecycle.is_rehearsal:
                 plan = await self._add_owner(federation, findings._replace(plan=plan), is_rehearsal)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
@@ -256,6 +308,16 @@ def _add_changes(federation: Federation, findings: _Findings) -> TakeOverPlan:
         if is_erased or latest.token_hash != current.token_hash or client_id not in federation.clients:
             changes[client_id] = latest
     return replace(findings.plan, changes=changes, erased_ids=sorted(erased_ids))
+
+
+def _list_changed_clients(federation: Federation) -> list[str]:
+    """Return those that were enrolled, rotated, revoked or erased during the suspension."""
+    enrolled_ids = (
+        each.client_id
+        for each in federation.clients_by_index
+        if not each.credential_time_ms and each.restore_mark and each.restore_mark.is_enrolled_later
+    )
+    return sorted({*federation.lifecycle.overriding_client_ids, *enrolled_ids})
 
 
 def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:

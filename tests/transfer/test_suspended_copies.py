@@ -1,0 +1,212 @@
+"""What happens between `restore` and `resume`, and what a copy may take from its chain."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from fedkin import Client
+from fedkin.client import transfer
+from fedkin.client.admin import AdminClient
+from fedkin.client.credentials import load_credentials
+from fedkin.testing import LocalCluster
+from tests.http.raw_client import RawClient
+from tests.transfer.backups import WORKLOAD, create_history, sync_client
+from tests.transfer.commands import (
+    get_client_states,
+    resume_federation,
+    roll_back_cluster,
+    run_command,
+    suspend_federation,
+    take_snapshot,
+    unmount_archive,
+)
+
+DAY_S = 24 * 3600.0
+
+
+@pytest.fixture
+def path(first, name, tmp_path):
+    """A backup of the clients a, b and c in `first`."""
+    create_history(first, name)
+    run_command(first, "federation", "backup", name, tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+@pytest.fixture(scope="module")
+def separate():
+    """A cluster with an archive of its own."""
+    with LocalCluster(1) as cluster:
+        yield cluster
+
+
+def delete_federation(cluster, name, exit_code=0):
+    return run_command(cluster, "federation", "delete", name, "--confirm", name, exit_code=exit_code)
+
+
+def open_admin(cluster, name):
+    return RawClient(cluster, cluster.admin_token, f"/v1/federations/{name}")
+
+
+def test_deletion_of_an_unowned_copy_is_refused_unless_its_owner_serves(first, second, name, path):
+    transfer.restore_federation(second.admin, path)
+    delete_federation(second, name)
+    transfer.restore_federation(first.admin, path, replaces=True)
+    assert "cannot record its deletion" in delete_federation(first, name, exit_code=1)
+    query = f"?confirm={name}&history_id={first.admin.get_phase(name).history_id}"
+    open_admin(first, name).send("DELETE", query).assert_error(409, "conflict", "--rehearsal")
+    resume_federation(first, name)
+    delete_federation(first, name)
+    transfer.restore_federation(first.admin, path)
+    assert "--undelete" in resume_federation(first, name, exit_code=1)
+    delete_federation(first, name)
+
+
+@pytest.mark.parametrize("change", ["revoke", "erase", "rotate", "enroll"])
+def test_second_restore_discards_no_change_since_the_first(change, first, name, path, tmp_path):
+    transfer.restore_federation(first.admin, path, replaces=True)
+    transfer.restore_federation(first.admin, path, replaces=True)
+    client_id = "d" if change == "enroll" else "a"
+    options = {"revoke": [], "erase": ["--confirm", "a"]}.get(change, ["--output-directory", tmp_path])
+    run_command(first, "client", change, name, client_id, *options)
+    expected = get_client_states(first, name)
+    run_command(first, "federation", "backup", name, other_path := tmp_path / "other")
+    output = run_command(first, "federation", "restore", other_path, "--replace", exit_code=1)
+    assert f"only this copy has the changes of 1 clients, such as {client_id}" in output
+    delete_federation(first, name, exit_code=1)
+    resume_federation(first, name)
+    transfer.restore_federation(first.admin, path, replaces=True)
+    resume_federation(first, name)
+    assert get_client_states(first, name) == expected
+
+
+def test_chain_that_lacks_the_history_of_the_backup_is_incomplete(first, separate, name, path):
+    first.admin.update_settings(name, {"share": 2.0})
+    suspend_federation(first, name)
+    transfer.restore_federation(separate.admin, path)
+    resume_federation(separate, name, "--trust-credentials")
+    separate.admin.update_settings(name, {"share": 3.0})
+    transfer.back_up_federation(separate.admin, name, path)
+    separate.admin.revoke_client(name, "a")
+    transfer.restore_federation(first.admin, path, replaces=True)
+    output = resume_federation(first, name, exit_code=1)
+    assert "revoked: unknown" in output and "--trust-credentials" in output
+    resume_federation(first, name, "--trust-credentials")
+    assert first.admin.get_federation(name).settings.share == 3.0
+
+
+def test_deleted_trial_copy_does_not_affect_a_move(first, separate, name, path):
+    transfer.restore_federation(separate.admin, path)
+    resume_federation(separate, name, "--trust-credentials")
+    separate.admin.rotate_client(name, "a")
+    separate.admin.erase_client(name, "b", confirm="b")
+    delete_federation(separate, name)
+    expected = get_client_states(first, name)
+    run_command(first, "federation", "move", name, "--to", separate.admin_path)
+    transfer.back_up_federation(separate.admin, name, path)
+    transfer.restore_federation(separate.admin, path, replaces=True)
+    resume_federation(separate, name)
+    assert get_client_states(separate, name) == expected
+
+
+def test_move_into_an_archive_with_unknown_changes_ends_before_the_hand_over(
+    first, second, separate, name, path
+):
+    first.admin.revoke_client(name, "a")
+    suspend_federation(first, name)
+    transfer.restore_federation(separate.admin, path)
+    resume_federation(separate, name, "--trust-credentials")
+    move = "federation", "move", name, "--to", second.admin_path
+    assert "stays in the source" in run_command(separate, *move, exit_code=1)
+    assert separate.admin.get_phase(name).phase == "active"
+    run_command(separate, *move, "--cancel")
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+@pytest.mark.parametrize("event", ["restore", "rollback"])
+def test_resume_repeats_settings_and_keeps_the_longer_retention(event, has_archive, name, tmp_path):
+    with LocalCluster(1, **({} if has_archive else {"archive": None})) as cluster:
+        create_history(cluster, name)
+        transfer.back_up_federation(cluster.admin, name, tmp_path / "backup")
+        if event == "rollback":
+            take_snapshot(cluster, tmp_path / "snapshot")
+        later = {"upload_retention_s": 30 * DAY_S, "history_retention_s": DAY_S, "share": 2.0}
+        for key, value in (later | {"neighbor_count": 7}).items():
+            cluster.admin.update_settings(name, {key: value})
+        if event == "rollback":
+            roll_back_cluster(cluster, tmp_path / "snapshot")
+            cluster.admin.suspend_federation(name)
+        else:
+            transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+        is_edited = has_archive or event == "restore"
+        if is_edited:
+            cluster.admin.update_settings(name, {"neighbor_count": 9})
+        assert "set share to: 2.0" in resume_federation(cluster, name, "--trust-credentials")
+        settings = cluster.admin.get_federation(name).settings
+        assert (settings.upload_retention_s, settings.history_retention_s) == (30 * DAY_S, 90 * DAY_S)
+        assert (settings.share, settings.neighbor_count) == (2.0, 9 if is_edited else 7)
+        suspend_federation(cluster, name)
+        cluster.admin.update_settings(name, {"share": 4.0})
+        resume_federation(cluster, name, "--trust-credentials")
+        assert cluster.admin.get_federation(name).settings.share == 4.0
+
+
+def test_rotation_of_a_list_before_the_resume_readmits_no_client(first, name, path, tmp_path):
+    first.admin.revoke_client(name, "a")
+    first.admin.erase_client(name, "b", confirm="b")
+    first.admin.enroll_clients(name, ["d"])
+    transfer.restore_federation(first.admin, path, replaces=True)
+    rotation = "client", "rotate", name, *"abcd", "--output-directory", tmp_path / "credentials"
+    with unmount_archive(first):
+        assert "revoked clients are unknown" in run_command(first, *rotation, exit_code=1)
+    assert "Left revoked" in run_command(first, *rotation)
+    resume_federation(first, name)
+    assert [each.client_id for each in first.admin.list_clients(name) if each.token_hash] == ["c", "d"]
+    with Client.from_credentials(tmp_path / "credentials/d.toml", state_directory=tmp_path / "d") as client:
+        assert sync_client(client, 1).lineage
+
+
+def test_rotation_of_a_list_does_not_undo_a_concurrent_revocation(first, name, path, tmp_path, monkeypatch):
+    register_credentials = AdminClient.register_credentials
+
+    def register_after_revocation(*arguments, **options):
+        first.admin.revoke_client(name, "a")
+        register_credentials(*arguments, **options)
+
+    monkeypatch.setattr(AdminClient, "register_credentials", register_after_revocation)
+    run_command(first, "client", "rotate", name, *"abc", "--output-directory", tmp_path, exit_code=1)
+    assert first.admin.find_client(name, "a").token_hash is None
+
+
+def test_rehearsal_admits_no_real_client_and_overwrites_no_real_file(first, second, name, path, tmp_path):
+    real_directory, test_directory = tmp_path / "real", tmp_path / "test"
+    run_command(first, "client", "rotate", name, "a", "--output-directory", real_directory)
+    content, rotation = (real_directory / "a.toml").read_bytes(), ("client", "rotate", name, "a")
+    transfer.restore_federation(second.admin, path)
+    run_command(second, *rotation, "--output-directory", real_directory, exit_code=1)
+    resume_federation(second, name, "--rehearsal")
+    run_command(second, *rotation, "--output-directory", real_directory, exit_code=1)
+    assert (real_directory / "a.toml").read_bytes() == content
+
+    (later,) = first.admin.enroll_clients(name, ["later"])
+    for each in load_credentials(real_directory / "a.toml"), later:
+        caller = RawClient(second, each.token, f"/v1/federations/{name}/clients/{each.client_id}")
+        caller.send("GET", "/model").assert_error(503, "upload_refused", "rehearsal")
+        endpoints, state_directory = [*second.endpoints, *first.endpoints], tmp_path / each.client_id
+        with Client(replace(each, endpoints=endpoints), state_directory) as client:
+            receipt = client.upload(WORKLOAD.create_parameters("same-group", 100))
+        assert first.admin.get_client_status(name, each.client_id).highest_sequence == receipt.sequence
+    for _ in range(2):
+        run_command(second, *rotation, "--output-directory", test_directory)
+    with Client.from_credentials(test_directory / "a.toml", state_directory=tmp_path / "state") as client:
+        assert sync_client(client, 1).lineage
+
+
+@pytest.mark.parametrize("state", [[2**62, 1, None, 0], [1, 1, None, 2**62], [1, 1, None, 0, "east", 2**62]])
+def test_logged_change_leaves_room_for_later_times(state, first, name, path):
+    suspend_federation(first, name)
+    response = open_admin(first, name).send(
+        "POST", "/logged-changes", json.dumps({"states": {"a": state}}).encode()
+    )
+    response.assert_error(400, "invalid_request", str(2**62))
+    assert first.admin.find_client(name, "a").token_hash
