@@ -134,7 +134,8 @@ def test_resized_cluster_and_state_directories_open_whole(directory, expected):
 @pytest.mark.parametrize("source", ["archive", "file"])
 def test_backup_restores_with_the_revocation_in_the_archive(directory, expected, source):
     is_file = source == "file"
-    with LocalCluster(1, archive=directory / "archive") as cluster:
+    # The resumption asks the archived addresses, at which another test runs the owner.
+    with lock_fixed_ports(LOCK_NAME), LocalCluster(1, archive=directory / "archive") as cluster:
         arguments = [directory / f"{FEDERATION}.backup"] if is_file else ["--from-archive", FEDERATION]
         run_command(cluster, "federation", "restore", *arguments)
         # The unpacked archive is a copy, whose original could have later records.

@@ -1,12 +1,15 @@
 """Nothing that is done in a rehearsal reaches the real federation."""
 
 import shutil
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fedkin.client import transfer
+from fedkin.protocol.transfer import PageRows
 from fedkin.testing import LocalCluster
-from tests.transfer.backups import create_history
+from tests.transfer.backups import WORKLOAD, create_history, rewrite_backup
 from tests.transfer.commands import (
     get_client_states,
     get_status,
@@ -72,6 +75,8 @@ def test_restore_after_a_rehearsal_repeats_none_of_its_changes(end, first, secon
     elif end == "move":
         run_command(second, "federation", "move", name, "--to", replacement.admin_path)
         replacement.admin.erase_client(name, "a", confirm="a")
+        assert replacement.admin.get_phase(name).archive_state == "rehearsal"
+        assert len(list(Path(first.archive).glob(f"federations/{name}/*"))) == 1
     elif end == "resume":
         suspend_federation(second, name)
         assert "REHEARSAL" in resume_federation(second, name)
@@ -158,3 +163,27 @@ def test_clone_is_recognized_only_after_the_original_has_restarted(was_original_
         assert "SUSPENDED" not in get_status(cluster)
         token_hash, has_upload = get_client_states(cluster, "chain")["a"]
         assert has_upload and bool(token_hash) == was_original_restarted
+
+
+def test_copy_that_an_earlier_release_has_resumed_founds_no_chain_by_itself(first, name, path, tmp_path):
+    def convert_to_release_0_4_0(frame):
+        if isinstance(frame, PageRows):
+            return replace(frame, summary=replace(frame.summary, receipt_round_id=None))
+        return frame
+
+    directory, archive = tmp_path / "copy", tmp_path / "archive"
+    with LocalCluster(1, directory=directory, archive=None) as copy:
+        transfer.restore_federation(
+            copy.admin, rewrite_backup(path, tmp_path / "old", convert_to_release_0_4_0)
+        )
+        resume_federation(copy, name, "--trust-credentials")
+    with LocalCluster(1, directory=directory, archive=archive) as copy:
+        copy.create_federation("other", WORKLOAD.initial_parameters)
+        copy.admin.wait_for_archive("other", invalidates_tokens=True)
+        assert f"NOT ARCHIVED: {name} " in get_status(copy, exit_code=7)
+        assert copy.admin.get_phase(name).phase == "active"
+        assert not (archive / "federations" / name).exists()
+        suspend_federation(copy, name)
+        resume_federation(copy, name, "--trust-credentials")
+        copy.admin.revoke_client(name, "a")
+        assert "NOT ARCHIVED" not in get_status(copy)

@@ -73,8 +73,7 @@ def test_resume_needs_trust_and_says_from_when_changes_are_unknown(
     run_command(second, "federation", "restore", path)
     output = resume_federation(second, name, exit_code=1)
     assert (
-        f"erased: {'a' if is_copy_current else 'unknown'}" in output
-        and "neighbor_count was changed to 7" in output
+        f"erased: {'a' if is_copy_current else 'unknown'}" in output and "set neighbor_count to: 7" in output
     )
     assert "UTC are unknown: the cluster has no archive" in output and "--trust-credentials" in output
     with pytest.raises(ConflictError, match="stays suspended"):

@@ -53,7 +53,10 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
     if any(node.purge_state == "failing" for node in status.nodes):
         raise SystemExit(6)
     if (archive := status.archive) and (
-        archive.errors or archive.is_start_unchecked or _list_late_backups(archive)
+        archive.errors
+        or archive.unconfirmed_federations
+        or archive.is_start_unchecked
+        or _list_late_backups(archive)
     ):
         raise SystemExit(7)
 
@@ -175,6 +178,12 @@ def _print_archive_status(archive: ArchiveStatus | None) -> None:
         click.echo("UNCHECKED: the cluster has started without its archive, so it may be rolled back.")
     if archive.pending_federations:
         click.echo(f"Not archived yet: changes of {', '.join(archive.pending_federations)}.")
+    for name in archive.unconfirmed_federations:
+        click.echo(
+            f"NOT ARCHIVED: {name} was restored from another cluster, and may be a rehearsal. Run 'fedkin "
+            f"federation suspend {name}', and then 'resume' with --rehearsal, or with --trust-credentials if "
+            "it is the real federation."
+        )
     if lags_s := archive.backup_lags_s:
         click.echo(f"The continuous backup lacks the last {max(lags_s.values()):.0f} s at most.")
     if ages_s := archive.backup_check_ages_s:

@@ -226,6 +226,8 @@ class ArchiveStatus(Struct, frozen=True):
     """By node index, why a continuous backup or a restore from one is not advancing."""
     backup_check_ages_s: dict[str, float] = {}
     """By federation, the seconds since all of its continuous backup was last written or reread."""
+    unconfirmed_federations: list[str] = []
+    """Those of `pending_federations` that may be rehearsals, and so need a `resume` first."""
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -321,6 +321,8 @@ class PhaseChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """The expected history. Generations start again in each."""
     min_counter_floor: Annotated[int, Meta(ge=0, le=MAX_COUNTER // 2)] = 0
     """For the end of a suspension: all versions become at least this."""
+    is_rehearsal: bool = False
+    """For the end of a move's import: the source is a rehearsal, so this copy is one too."""
 
 
 class BackupNotice(Struct, frozen=True, forbid_unknown_fields=True):

@@ -73,7 +73,10 @@ def move_federation(
         status = source.change_phase(name, status.create_change("moved", location, is_pending=True))
     if import_id is not None:
         on_progress("Activating the destination")
-        destination.change_phase(name, PhaseChange(0, "active", history_id=import_id))
+        is_rehearsal = status.archive_state == "rehearsal"
+        destination.change_phase(
+            name, PhaseChange(0, "active", history_id=import_id, is_rehearsal=is_rehearsal)
+        )
     pause_s = time.monotonic() - paused_at
     _copy_backfill(source, destination, name, on_progress)
     on_progress("Confirming the move to the source")

@@ -6,7 +6,7 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ChainClaimRecord, ChainConfirmationRecord, ChainConflictRecord, HistoryKey
 from fedkin.ledger.state import Federation, ImportProgress, LedgerState
 from fedkin.protocol.archive import ControlRecord, get_record_key
-from fedkin.protocol.transfer import is_move_source
+from fedkin.protocol.transfer import get_cluster_id, is_move_source
 from fedkin.server.archive.objects import ArchiveObjects
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_time_ms
@@ -26,6 +26,22 @@ def may_continue_chain(state: LedgerState, federation: Federation, head: Control
     is_predecessor = is_own or head.phase == "moved" or bool(imported and _precedes_import(head, imported))
     imported_time_ms = imported.summary.credential_time_ms if imported and imported.summary else 0
     return is_predecessor and head.credential_time_ms <= max(lifecycle.credential_time_ms, imported_time_ms)
+
+
+def may_be_rehearsal(cluster_id: str, federation: Federation) -> bool:
+    """Whether another cluster's backup from before release 0.5.0 serves here, and has never had a chain.
+
+    Those releases resumed a rehearsal like the real federation, so only a resumption may found its chain.
+    """
+    lifecycle, imported = federation.lifecycle, federation.lifecycle.imported
+    if (
+        not (lifecycle.needs_chain and imported and imported.summary)
+        or lifecycle.chain
+        or lifecycle.last_backup
+    ):
+        return False
+    is_foreign = not is_move_source(imported.source_id) and get_cluster_id(imported.source_id) != cluster_id
+    return is_foreign and imported.summary.receipt_round_id is None
 
 
 def _precedes_import(head: ControlRecord, imported: ImportProgress) -> bool:
@@ -103,7 +119,9 @@ class Chains:
         content = await self._objects.read_chain(name, origin_id, is_head_only=True)
         if content.head and not may_continue_chain(state, federation, content.head):
             await self._report_conflict(name, "", history)
-        elif archive_id:
+        elif archive_id and (
+            content.head or not may_be_rehearsal(self._context.config.cluster_id, federation)
+        ):
             record = ChainClaimRecord(name, archive_id, generation, content.record_count, history, origin_id)
             await self._context.ledger.commit(record)
 

@@ -29,6 +29,7 @@ from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, Unav
 from fedkin.protocol.messages import ArchiveState, ArchiveStatus
 from fedkin.server.archive.archiver import ARCHIVE_ERRORS, Archiver
 from fedkin.server.archive.backup_lag import BackupLags
+from fedkin.server.archive.chains import may_be_rehearsal
 from fedkin.server.archive.objects import RESET_ADVICE
 from fedkin.server.archive.writer import UnconfirmedMoveError
 from fedkin.server.state.context import NodeContext
@@ -170,6 +171,7 @@ class ArchiveService:
                 if each.backup_error
             },
             self.backup_lags.list_check_ages(),
+            unconfirmed_federations=self._list_unconfirmed_names(),
         )
 
     def get_errors(self) -> dict[int, str]:
@@ -188,11 +190,17 @@ class ArchiveService:
 
     def describe_errors(self, name: str) -> str:
         """Return the first error, in a form that names no other federation than `name`."""
+        if name in self._list_unconfirmed_names():
+            return "it was restored from another cluster and may be a rehearsal: see 'fedkin cluster status'"
         for index, error in self.get_errors().items():
             if set(_FEDERATION_KEY_PATTERN.findall(error)) - {name}:
                 return f"node {index} cannot use the archive: see 'fedkin cluster status'"
             return f"node {index}: {error}"
         return ""
+
+    def _list_unconfirmed_names(self) -> list[str]:
+        cluster_id, federations = self._context.config.cluster_id, self._context.state.federations
+        return [name for name, each in federations.items() if may_be_rehearsal(cluster_id, each)]
 
     def _lacks_first_record(self, name: str) -> bool:
         if not (federation := self._context.state.federations.get(name)):
