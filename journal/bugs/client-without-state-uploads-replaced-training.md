@@ -6,6 +6,6 @@
 
 **Cause.** The library reads the model for its schema, and took that version for the base of the caller's parameters.
 
-**Fix.** The status says whether any process has read the rollback's version. If none has, a directory without a base version gets 0.
+**Fix.** The status says whether any process has read the rollback's version. If none has, a directory without a base version gets 0. A restore loses the later reads, so a rollback from before it does not count.
 
 **Test.** `test_client_that_has_lost_its_state_is_refused_once`.

@@ -6,6 +6,6 @@
 
 **Cause.** The entries of a request were stored unchecked, and every record of the archive has the whole log.
 
-**Fix.** An entry may have one bit for each client and 8 KiB, and no time that is a century ahead, which made every later rollback invalid.
+**Fix.** An entry may have about 8 bytes for each client and 8 KiB, and no time that is a century ahead, which made every later rollback invalid.
 
 **Test.** `test_impossible_log_entry_is_refused`.

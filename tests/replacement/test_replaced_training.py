@@ -1,6 +1,7 @@
 """Replaced training stays refused across a restore."""
 
 import os
+import sys
 import time
 
 import pytest
@@ -48,17 +49,23 @@ def test_replacement_needs_a_statement_that_covers_later_clients(statement, clus
     assert list_refusals(fleet) == [statement != "--keep-training"] * 3
 
 
-def test_rollback_to_a_point_after_the_backup_still_refuses(cluster, name, tmp_path):
-    fleet = Fleet(cluster, name, 2)
-    fleet.run_rounds(1)
-    expected = fleet.models[0]
-    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
-    round_id = fleet.run_rounds(1)
-    fleet.run_rounds(1, is_corrupt=True)
-    fleet.roll_back(to_round=round_id, client_ids=["store-0"])
-    restore_backup(cluster, name, tmp_path / "backup")
-    assert list_refusals(fleet) == [True, False]
-    assert fleet.clients[0].get_model().digest == expected.digest
+@pytest.mark.parametrize("level", [1, 2])
+@pytest.mark.parametrize("client_ids", [None, ["store-0", "store-1"]])
+def test_rollback_to_a_point_after_the_backup_still_refuses(level, client_ids, tmp_path):
+    """Client 1 has reloaded. Only level 2 can tell its training from that of the replaced models."""
+    script = f"import fedkin.ledger.levels as m; m.MAX_LEVEL = {level}; import fedkin.cli; fedkin.cli.main()"
+    with LocalCluster(1, node_command=[sys.executable, "-c", script]) as cluster:
+        fleet = Fleet(cluster, "chain", 3)
+        fleet.run_rounds(1)
+        expected = fleet.models[0]
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "backup")
+        round_id = fleet.run_rounds(1)
+        fleet.run_rounds(2, is_corrupt=True, indexes=[0, 2])
+        fleet.roll_back(to_round=round_id, client_ids=client_ids)
+        fleet.run_rounds(1, indexes=[1])
+        restore_backup(cluster, "chain", tmp_path / "backup")
+        assert list_refusals(fleet) == [True, level == 1, not client_ids]
+        assert fleet.clients[0].get_model().digest == expected.digest
 
 
 def test_rollback_after_a_move_is_repeated_whatever_the_backups_clock_said(tmp_path):

@@ -1,5 +1,7 @@
 """Rollbacks, first models and partitions across restarts, backups, the archive and moves."""
 
+import time
+
 import pytest
 
 from fedkin import Client, ModelReplacedError
@@ -86,9 +88,8 @@ def test_restore_repeats_later_partitions_and_can_discard_later_training(
 
         output = run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
         assert "--discard-training" in output
-        cluster.admin.resume_federation(
-            name, confirm=name, take_over=True, discard_training=True, trust_credentials=not has_archive
-        )
+        fleet.roll_back(to=time.time())
+        cluster.admin.resume_federation(name, confirm=name, take_over=True, trust_credentials=not has_archive)
 
         assert [each.partition for each in cluster.admin.list_clients(name)] == ["", "", "canary", "de"]
         fleet.run_rounds(1)

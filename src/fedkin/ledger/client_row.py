@@ -144,14 +144,19 @@ class ClientQueries(CredentialFields):
 
     def get_status(self) -> ClientStatus:
         sequence, rollback_version = self.highest_sequence, 0 if self.is_fenced else self.min_base_version
+        # A restore loses the reads after its backup.
+        mark, rollback_versions = self.restore_mark, [each.version for each in self.replacements[-1:]]
+        is_restored = rollback_versions != [rollback_version] or bool(
+            mark and rollback_version <= mark.version
+        )
         status = ClientStatus(
             self.client_id,
             sequence,
             self.version,
             rollback_version=rollback_version,
-            has_unread_rollback=self.has_unread_rollback or self.is_fenced,
+            has_unread_rollback=self.is_fenced or (self.has_unread_rollback and not is_restored),
         )
-        if (mark := self.restore_mark) and mark.next_sequence is None:
+        if mark and mark.next_sequence is None:
             highest_sequence = max(mark.sequence_floor, sequence)
             return replace(status, highest_sequence=highest_sequence, restored_sequence=sequence)
         floor = mark.sequence_floor if mark and mark.sequence_floor > sequence else 0

@@ -254,11 +254,16 @@ class FenceRecord(_Record, frozen=True):
 
 
 class RollbackLogRecord(_Record, frozen=True):
-    """A restored federation has repeated a rollback that its backup lacks, or does not need to."""
+    """A restored federation has repeated a rollback that its backup lacks, or does not need to.
+
+    From level 2, it also replaces the `compressed_mask` of a rollback that is logged.
+    """
 
     federation: str
     history: HistoryKey
     logged: LoggedRollback
+    min_base_versions: list[tuple[Counter, Counter]] = []
+    """From level 2: client indexes, each with the version that this rollback had given it."""
 
 
 class CopiedModelsRecord(_Record, frozen=True):

@@ -74,9 +74,27 @@ def apply_fence(state: LedgerState, changes: Changes, record: FenceRecord) -> Ve
 def apply_rollback_log(state: LedgerState, changes: Changes, record: RollbackLogRecord) -> Verdict:
     if not (federation := state.federations.get(record.federation)):
         return Verdict.UNKNOWN_TARGET
-    if federation.lifecycle.phase != "suspended":
+    log, logged, clients = federation.lifecycle.rollback_log, record.logged, federation.clients_by_index
+    if state.cluster.level >= 2 and any(each.request_id == logged.request_id for each in log):
+        if not lifecycle.accepts_changes(federation):
+            return Verdict.NOT_ACTIVE
+        federation.lifecycle.rollback_log = [
+            msgspec.structs.replace(each, compressed_mask=logged.compressed_mask)
+            if each.request_id == logged.request_id
+            else each
+            for each in log
+        ]
+    elif federation.lifecycle.phase != "suspended":
         return Verdict.NOT_ACTIVE
-    _log_rollback(state, federation, record.logged)
+    else:
+        versions = record.min_base_versions if state.cluster.level >= 2 else []
+        if any(index >= len(clients) or version > clients[index].version for index, version in versions):
+            raise ValueError("min_base_versions has an unknown client, or a version above the client's")
+        for index, version in versions:
+            if version > (client := clients[index]).min_base_version:
+                client.min_base_version, client.has_unread_rollback = version, True
+                changes.mark_client_changed(federation, client, state.cluster.position)
+        _log_rollback(state, federation, logged)
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 

@@ -1,6 +1,7 @@
 """Repeats in a suspended federation the rollbacks that its backup lacks, and refuses replaced training."""
 
 import asyncio
+import functools
 import secrets
 import time
 from collections.abc import Callable
@@ -46,24 +47,24 @@ class RollbackRepeater:
         missing = list_missing_rollbacks(federation.lifecycle.rollback_log, archived, request.rollback_log)
         if missing or request.discards_training or self._has_discarded_training(federation):
             await self._wait_for_completion(federation.name)
-        assignments = assign_clients(
-            federation.lifecycle.rollback_log,
-            [] if request.skips_rollbacks else missing,
-            lambda rollback: scopes.select_clients(federation, rollback),
-        )
-        covered_indexes = {index for _, indexes in assignments for index in indexes}
+        repeated = [] if request.skips_rollbacks else missing
+        has_versions = self._context.state.cluster.level >= 2
+        versions = {each: scopes.find_versions(federation, each) for each in repeated if has_versions}
+        steps = _plan_repetitions(federation, repeated, versions)
         if not self._has_discarded_training(federation):
-            _check_training_statement(federation, request, covered_indexes)
-        for rollback, indexes in assignments:
-            clients = [federation.clients_by_index[index] for index in indexes]
-            if target := _find_target(federation, rollback):
+            _check_training_statement(
+                federation, request, {each.index for *_, group in steps for each in group}
+            )
+        for rollback, target, clients in steps:
+            if target:
                 await self._roll_back(federation, target, clients, precondition, rollback.allows_expired)
-            else:  # The backup has none of the replaced models, but a client may still train from one.
+            else:
                 await self._refuse_training(federation, clients, precondition)
         # One record for each, since together they may exceed an entry.
         for rollback in reversed(missing):  # An interruption must not leave an undone rollback as the last.
+            history, min_base_versions = federation.lifecycle.history_key, versions.get(rollback, {})
             await self._admin.commit_record(
-                RollbackLogRecord(federation.name, federation.lifecycle.history_key, rollback)
+                RollbackLogRecord(federation.name, history, rollback, list(min_base_versions.items()))
             )
         if self._has_discarded_training(federation):  # Clients have been enrolled since.
             await self._refuse_training(federation, federation.clients_by_index, precondition)
@@ -151,6 +152,28 @@ def assign_clients(
         for index, rollback in enumerate(missing)
         if (indexes := np.flatnonzero(choices == index).tolist())
     ]
+
+
+def _plan_repetitions(
+    federation: Federation, missing: list[LoggedRollback], versions: dict[LoggedRollback, dict[int, int]]
+) -> list[tuple[LoggedRollback, RollbackTarget | None, list[Client]]]:
+    """Without a target, the backup has none of the replaced models, but a client may still train from one.
+
+    A client needs no new version for that if `versions` tells which of its own were replaced.
+    """
+    select_clients = functools.cache(functools.partial(scopes.select_clients, federation))
+    unknown_indexes = {
+        index
+        for each in missing
+        for index in np.flatnonzero(select_clients(each)).tolist()
+        if index not in versions.get(each, ())
+    }
+    steps = []
+    for rollback, indexes in assign_clients(federation.lifecycle.rollback_log, missing, select_clients):
+        target = _find_target(federation, rollback)
+        clients = [federation.clients_by_index[each] for each in indexes if target or each in unknown_indexes]
+        steps.append((rollback, target, clients))
+    return steps
 
 
 def _is_rolled_back(federation: Federation, client: Client) -> bool:

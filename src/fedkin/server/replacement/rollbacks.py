@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
 
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.records import FenceRecord
+from fedkin.ledger.records import FenceRecord, HistoryKey, RollbackLogRecord
 from fedkin.ledger.replacement_types import RollbackPoint
 from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.errors import (
@@ -15,6 +16,7 @@ from fedkin.protocol.errors import (
     ExpiredError,
     InvalidRequestError,
     NotFoundError,
+    OutcomeUnknownError,
     UnavailableError,
 )
 from fedkin.protocol.replacement import RollbackPlan, RollbackRequest, RollbackStatus, RollbackTarget
@@ -23,7 +25,7 @@ from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.replacement.copies import CopyPlan, plan_copy
 from fedkin.server.replacement.points import PointFinder
-from fedkin.server.replacement.scopes import encode_scope
+from fedkin.server.replacement.scopes import add_versions, encode_scope
 from fedkin.server.replacement.sources import Source, add_unblended_uploads, find_inputs, find_sources
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_history_id, get_time_ms
@@ -117,12 +119,23 @@ class RollbackService:
                 )
                 verdict = (await self._context.ledger.commit(record)).verdict
                 if verdict is Verdict.APPLIED:
+                    if logged and sources:
+                        await self._log_versions(federation, history, logged, np.flatnonzero(mask).tolist())
                     return self._describe_status(federation)
                 if (
                     verdict is not Verdict.INPUT_EXPIRED
                     or self._context.state.federations.get(name) is not federation
                 ):
                     raise UnavailableError(f"the ledger rejected the rollback: {verdict.value}")
+
+    async def _log_versions(
+        self, federation: Federation, history: HistoryKey, logged: LoggedRollback, indexes: list[int]
+    ) -> None:
+        """Without them, a restore from an earlier backup also refuses the training after this rollback."""
+        clients = [federation.clients_by_index[index] for index in indexes]
+        if self._context.state.cluster.level >= 2 and (completed := add_versions(logged, clients)):
+            with suppress(UnavailableError, OutcomeUnknownError):
+                await self._context.ledger.commit(RollbackLogRecord(federation.name, history, completed))
 
     async def _create_log_entry(
         self, federation: Federation, request: RollbackRequest, point: RollbackPoint, client_mask: bytes

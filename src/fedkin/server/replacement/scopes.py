@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedkin.ledger.state import Client, Federation
@@ -18,6 +19,8 @@ _MAX_HASHED_ID_COUNT = 1000
 """Every record of the archive has the whole log, so a larger rollback names its clients by index."""
 _ID_HASH_BYTES = 6
 _MAX_SCOPE_BYTES = 8 * 2**10
+_MAX_VERSION_COUNT = 50_000
+_MAX_VERSION_BYTES = 96 * 2**10
 
 
 class RollbackScope(msgspec.Struct, frozen=True, array_like=True):
@@ -32,6 +35,8 @@ class RollbackScope(msgspec.Struct, frozen=True, array_like=True):
     restored_round_id: int | None
     counter_floor: int
     """These two identify the last restore, at which the history may have branched."""
+    compressed_versions: bytes = b""
+    """The new versions of the mask's clients as int64, by byte plane. They are added after the fence."""
 
 
 def encode_scope(federation: Federation, client_mask: bytes, client_ids: list[str] | None) -> bytes:
@@ -50,6 +55,19 @@ def encode_scope(federation: Federation, client_mask: bytes, client_ids: list[st
     return zlib.compress(client_mask) + msgspec.msgpack.encode(scope)
 
 
+def add_versions(rollback: LoggedRollback, clients: Sequence[Client]) -> LoggedRollback | None:
+    """`clients` are those of the mask, after their fence. Return None if the result would be too large."""
+    mask, scope = decode_scope(rollback)
+    versions = np.array(
+        [each.version + 1 if each.is_fenced else each.min_base_version for each in clients], "<i8"
+    )
+    content = zlib.compress(versions.view(np.uint8).reshape(-1, 8).T.tobytes())
+    if not scope or len(clients) > _MAX_VERSION_COUNT or len(content) > _MAX_VERSION_BYTES:
+        return None
+    suffix = msgspec.msgpack.encode(replace(scope, compressed_versions=content))
+    return replace(rollback, compressed_mask=zlib.compress(mask) + suffix)
+
+
 def decode_scope(rollback: LoggedRollback) -> tuple[bytes, RollbackScope | None]:
     """Return the mask, and the scope unless release 0.5.0 has logged the rollback."""
     stream = zlib.decompressobj()
@@ -65,7 +83,8 @@ def decode_scope(rollback: LoggedRollback) -> tuple[bytes, RollbackScope | None]
 
 def get_max_mask_bytes(federation: Federation) -> int:
     """Return the limit of `LoggedRollback.compressed_mask`."""
-    return len(federation.clients) // 7 + _MAX_SCOPE_BYTES
+    count = len(federation.clients)
+    return count // 7 + min(8 * count, _MAX_VERSION_BYTES) + _MAX_SCOPE_BYTES
 
 
 def list_earlier_clients(federation: Federation) -> list[Client]:
@@ -77,19 +96,42 @@ def list_earlier_clients(federation: Federation) -> list[Client]:
 
 def select_clients(federation: Federation, rollback: LoggedRollback) -> NDArray[np.bool_]:
     """Return by index whether `rollback` covers the client. If that cannot be told, it covers all."""
+    is_covered = np.zeros(len(federation.clients), bool)
+    if (offsets := _match_clients(federation, rollback)) is None:
+        is_covered[[each.index for each in list_earlier_clients(federation)]] = any(decode_scope(rollback)[0])
+    else:
+        is_covered[list(offsets)] = True
+    return is_covered
+
+
+def find_versions(federation: Federation, rollback: LoggedRollback) -> dict[int, int]:
+    """Return by client index the known versions that `rollback` has assigned, unless they are too high."""
+    if not (scope := decode_scope(rollback)[1]):
+        return {}
+    try:
+        content = zlib.decompressobj().decompress(scope.compressed_versions, 8 * _MAX_VERSION_COUNT)
+        versions = np.frombuffer(np.frombuffer(content, np.uint8).reshape(8, -1).T.tobytes(), "<i8").tolist()
+    except (zlib.error, ValueError):
+        return {}
+    return {
+        index: versions[offset]
+        for index, offset in (_match_clients(federation, rollback) or {}).items()
+        if offset < len(versions) and 0 < versions[offset] <= federation.clients_by_index[index].version
+    }
+
+
+def _match_clients(federation: Federation, rollback: LoggedRollback) -> dict[int, int] | None:
+    """Return by index each covered client's offset among those of the mask, or None in another order."""
     (mask, scope), clients = decode_scope(rollback), federation.clients_by_index
-    if scope and scope.id_hashes:
-        offsets = range(0, len(scope.id_hashes), _ID_HASH_BYTES)
-        hashes = {scope.id_hashes[offset : offset + _ID_HASH_BYTES] for offset in offsets}
-        return np.array([_hash_id(each) in hashes for each in clients], bool)
-    is_covered, earlier_clients = np.zeros(len(clients), bool), list_earlier_clients(federation)
-    for order in (earlier_clients, clients):
+    if scope and (hashes := scope.id_hashes):
+        starts = range(0, len(hashes), _ID_HASH_BYTES)
+        offsets = {hashes[start : start + _ID_HASH_BYTES]: offset for offset, start in enumerate(starts)}
+        return {each.index: offsets[key] for each in clients if (key := _hash_id(each)) in offsets}
+    for order in (list_earlier_clients(federation), clients):
         if not scope or _hash_order(order[: scope.client_count]) == scope.order_digest:
             bits = np.unpackbits(np.frombuffer(mask or b"\0", np.uint8), count=len(order))
-            is_covered[[each.index for each in order]] = bits
-            return is_covered
-    is_covered[[each.index for each in earlier_clients]] = any(mask)
-    return is_covered
+            return {order[index].index: offset for offset, index in enumerate(np.flatnonzero(bits))}
+    return None
 
 
 def find_replaced_round(federation: Federation, rollback: LoggedRollback) -> int | None:
