@@ -21,6 +21,7 @@ demo: $(INSTALLED)
 
 test: install
 	-scripts/unpack_tool.sh chromium
+	.venv/bin/fedkin compile
 	if [ -f .tools/chromium/environment ]; then . .tools/chromium/environment; fi; .venv/bin/pytest $(PYTEST_ARGS)
 
 # Needs uv and micromamba. It runs the tests that depend on the versions of Python and SQLite.

@@ -141,14 +141,22 @@ def test_copy_with_the_current_disk_version_does_not_vote():
         cluster.assert_consistent()
 
 
-def test_rollback_to_the_last_second_beside_a_failed_node_is_taken_for_a_failed_minority():
+@pytest.mark.parametrize(
+    "requires_all_entries",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it votes")),
+    ],
+)
+def test_rollback_to_the_last_second_beside_a_failed_node_leaves_one_log(requires_all_entries):
     """That is f + 1 failures. The disks equal those of a cluster that must serve without node 0."""
     with LogCluster() as cluster:
         roll_back_last_second(cluster)
         start_nodes(cluster, (1, 2))
         entries = cluster.read_entries(1)
         assert entries and entries == cluster.read_entries(2)
-        assert set(entries) < set(cluster.acknowledged)
+        assert set(entries) <= set(cluster.acknowledged)
+        assert not requires_all_entries or set(entries) == set(cluster.acknowledged)
 
 
 def add_to_consistent_index(path, entry_count):

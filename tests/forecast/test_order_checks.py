@@ -59,7 +59,16 @@ def test_dip_in_the_coming_weeks_of_the_only_earlier_year_is_expected_again_and_
     assert flag_disagreements(history, units, np.ones((7, 8))).all()
 
 
-def test_noise_of_shared_seasons_raises_the_error_of_three_weekly_stores_by_under_a_fifth():
+@pytest.mark.parametrize(
+    "max_ratio",
+    [
+        1.2,
+        pytest.param(
+            1.02, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few stores")
+        ),
+    ],
+)
+def test_noise_of_shared_seasons_hardly_raises_the_error_of_three_weekly_stores(max_ratio):
     """Their products have no season, and so few stores do not average the noise that hides their sales."""
     generator = np.random.default_rng(0)
     histories = [create_history(generator.gamma(2, 50, (70, 8)), seed, period_days=7) for seed in range(3)]
@@ -70,4 +79,4 @@ def test_noise_of_shared_seasons_raises_the_error_of_three_weekly_stores_by_unde
         forecasts = [forecast_demand(model, FeatureTable(history), 4).mean(axis=0) for history in histories]
         return np.abs(np.array(forecasts) - 100).mean()
 
-    assert compute_error(blend_tables(histories)) < 1.2 * compute_error(exact_model)
+    assert compute_error(blend_tables(histories)) < max_ratio * compute_error(exact_model)

@@ -34,7 +34,7 @@ ACTIONS = {
 }
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("FEDKIN_SEED_COUNT", "4"))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("FEDKIN_SEED_COUNT", "6"))))
 def test_revoked_stays_revoked_and_only_erased_uploads_are_gone(seed, tmp_path):
     generator, archive = random.Random(seed), tmp_path / "archive"
     archive.mkdir()
