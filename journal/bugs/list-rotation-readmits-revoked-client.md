@@ -11,3 +11,6 @@ the same question.
 **Fix.** Both use `read_token_hashes`, which adds the changes that `resume` will repeat. The rotation of a list is refused while the archive is unreachable.
 
 **Test.** `test_rotation_of_a_list_before_the_resume_readmits_no_client` in `tests/transfer/test_suspended_copies.py`.
+
+**Elsewhere.** The tester's reading found two more ways, which are fixed too: a `--list` with one id, and a rotation in a cluster without an archive whose disks were
+rolled back. The tests are `test_list_with_one_revoked_client_does_not_readmit_it`, and the test of a repeated enrollment in `tests/transfer/test_rollbacks.py`.

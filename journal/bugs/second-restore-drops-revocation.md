@@ -15,3 +15,6 @@ them first. The deletion expects the credential time that the check has seen, so
 **Rejected.** Carrying the changes into the new import needs a place in the ledger that survives an interrupted import, and so a new level.
 
 **Cost.** The first backup serves between that `resume` and the second restore.
+
+**Elsewhere.** Partitions and settings that were changed during the suspension count too. Without an archive, so does every change that the command has not saved.
+`tests/transfer/test_site_sequences.py` runs seeded actions between `restore` and `resume`, with one archive, two and none.

@@ -272,6 +272,19 @@ def test_continuous_backup_and_a_move_keep_the_renewed_token(tmp_path):
         assert destination.admin.find_client("chain", "store").token_hash == token_hash
 
 
+def test_client_that_has_renewed_in_a_lost_destination_returns_to_the_source(tmp_path):
+    with LocalCluster(1) as source:
+        store = Store(source, tmp_path, "chain")
+        with LocalCluster(1) as destination:
+            transfer.move_federation(source.admin, destination.admin, "chain", destination.endpoints, None)
+            store.sync()
+            assert destination.admin.find_client("chain", "store").token_hash != store.get_token_hash()
+        source.admin.suspend_federation("chain")
+        resume_federation(source, "chain", "--trust-credentials")
+        with Client.from_credentials(store.path, store.state_directory, timeout_s=10) as client:
+            assert client.get_model().version
+
+
 def test_lost_reply_before_a_move_whose_source_is_removed_locks_no_client_out(tmp_path):
     def read_status():
         client = Client.from_credentials(store.path, store.state_directory, timeout_s=3)

@@ -1,5 +1,6 @@
 """Restores of a backup that precedes an extension."""
 
+import numpy as np
 import pytest
 
 from fedkin import ExpiredError
@@ -72,3 +73,22 @@ def test_restore_without_the_federation_names_the_lost_extensions(create_federat
             admin.extend_federation(name, create_parameters(shape_index))
         assert "extension" not in run_command(cluster, "federation", *arguments)
         check_model(admin, name, "a", client.sync(create_parameters(2, 2)), 2)
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_lost_extension_is_repeated_only_with_its_tensors_and_values(
+    create_federation, tmp_path, has_archive
+):
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        admin, name = cluster.admin, create_federation(cluster, {"rows": np.zeros((4, 2), np.float32)}).name
+        back_up_federation(admin, name, path := tmp_path / "backup")
+        admin.extend_federation(name, {"rows": np.zeros((6, 2), np.float32)})
+        admin.delete_federation(name, confirm=name)
+        assert "extended to: rows [6, 2]" in run_command(cluster, "federation", "restore", str(path))
+        with pytest.raises(ConflictError, match=r"extension to rows \[6, 2\]"):
+            admin.extend_federation(name, {"rows": np.zeros((7, 2), np.float32)})
+        admin.extend_federation(name, {"rows": np.ones((6, 2), np.float32)})
+        options = {"confirm": name, "undelete": True, "trust_credentials": True, "keep_training": True}
+        with pytest.raises(ConflictError, match="lacks 1 extensions"):
+            admin.resume_federation(name, **options)
+        admin.resume_federation(name, **options, accept_missing=True)

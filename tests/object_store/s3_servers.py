@@ -38,10 +38,10 @@ def run_rclone(directory):
 
 @contextmanager
 def _run_server(directory, command, environment, health_path):
-    """Yield the URL of an empty bucket. Meanwhile this process and its new children have the credentials."""
+    """Yield the URL of a bucket. Meanwhile this process and its new children have the credentials."""
     if not shutil.which(command[0]):
         pytest.skip(f"{command[0]} is not on PATH")
-    (directory / "data" / "bucket").mkdir(parents=True)
+    (directory / "data" / "bucket").mkdir(parents=True, exist_ok=True)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
     environment = {"PATH": os.environ["PATH"], "HOME": str(directory), **environment}

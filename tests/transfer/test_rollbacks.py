@@ -75,6 +75,9 @@ def test_enrollment_after_a_rollback_readmits_no_revoked_client(cluster, name, t
     roll_back_cluster(cluster, tmp_path / "snapshot")
     output = run_command(cluster, *enrollment, exit_code=not cluster.archive)
     assert ("Left revoked" if cluster.archive else "is older") in output
+    if not cluster.archive:
+        rotation = "client", "rotate", name, "a", "b", "--output-directory", tmp_path / "rotated"
+        assert "is older" in run_command(cluster, *rotation, exit_code=1)
     resume_with_required_options(cluster, name)
     assert get_client_states(cluster, name)["d"][0] is None
 

@@ -1,6 +1,7 @@
 """What happens between `restore` and `resume`, and what a copy may take from its chain."""
 
 import json
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,9 @@ from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import load_credentials
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient
+from tests.object_store.s3_servers import run_minio
 from tests.transfer.backups import WORKLOAD, create_history, sync_client
 from tests.transfer.commands import (
     get_client_states,
@@ -78,6 +81,27 @@ def test_second_restore_discards_no_change_since_the_first(change, first, name, 
     transfer.restore_federation(first.admin, path, replaces=True)
     resume_federation(first, name)
     assert get_client_states(first, name) == expected
+
+
+def test_partition_and_setting_from_before_the_resume_are_kept(first, name, path, tmp_path):
+    first.admin.set_partition(name, ["a"], "east")
+    transfer.restore_federation(first.admin, path, replaces=True)
+    first.admin.update_settings(name, {"share": 2.0})
+    replacement = "federation", "restore", tmp_path / "other", "--replace"
+    run_command(first, "federation", "backup", name, tmp_path / "other")
+    assert "change of share" in run_command(first, *replacement, exit_code=1)
+    run_command(first, "client", "enroll", name, "a", "--partition=", "--output-directory", tmp_path)
+    assert "such as a" in run_command(first, *replacement, exit_code=1)
+    resume_federation(first, name)
+    assert first.admin.find_client(name, "a").partition == ""
+
+
+def test_list_with_one_revoked_client_does_not_readmit_it(first, name, path, tmp_path):
+    first.admin.revoke_client(name, "a")
+    (tmp_path / "stores.csv").write_text("client_id\na\n")
+    options = "--list", tmp_path / "stores.csv", "--output-directory", tmp_path
+    assert "Left revoked" in run_command(first, "client", "rotate", name, *options)
+    assert first.admin.find_client(name, "a").token_hash is None
 
 
 def test_chain_that_lacks_the_history_of_the_backup_is_incomplete(first, separate, name, path):
@@ -210,3 +234,20 @@ def test_logged_change_leaves_room_for_later_times(state, first, name, path):
     )
     response.assert_error(400, "invalid_request", str(2**62))
     assert first.admin.find_client(name, "a").token_hash
+
+
+def test_replica_of_an_archive_in_s3_is_incomplete(name, tmp_path):
+    """Like replication, a copy of the server's directory keeps each object's Last-Modified."""
+    (tmp_path / "original").mkdir()
+    with run_minio(tmp_path / "original") as url, LocalCluster(1, archive=url) as owner:
+        create_history(owner, name)
+        transfer.back_up_federation(owner.admin, name, tmp_path / "backup")
+        wait_until(
+            lambda: list((tmp_path / "original").rglob("progress/xl.meta")), "the owner writes its progress"
+        )
+        owner.kill_node(0)
+    shutil.copytree(tmp_path / "original", tmp_path / "replica")
+    with run_minio(tmp_path / "replica") as url, LocalCluster(1, archive=url) as standby:
+        transfer.restore_federation(standby.admin, tmp_path / "backup")
+        assert "may be an outdated copy" in resume_federation(standby, name, exit_code=1)
+        resume_federation(standby, name, "--trust-credentials")

@@ -120,8 +120,12 @@ def enroll_clients(
             click.echo(f"{text}: {describe_client_ids(ids)}")
     earlier_ids = [*report.unchanged, *report.renewed, *report.without_file]
     if partition is not None and earlier_ids:
-        other_ids = {each.client_id for each in admin.list_clients(federation) if each.partition != partition}
-        if moved_ids := [each for each in earlier_ids if each in other_ids]:
+        placed_ids = {
+            each.client_id for each in admin.list_clients(federation) if each.partition == partition
+        }
+        if admin.get_phase(federation).phase == "suspended":  # Its `resume` may repeat other partitions.
+            placed_ids.clear()
+        if moved_ids := [each for each in earlier_ids if each not in placed_ids]:
             _move_clients(admin, federation, moved_ids, partition)
     if like is not None:
         unused_ids = {each.client_id for each in admin.list_clients(federation) if not each.sequence}
@@ -165,19 +169,19 @@ def rotate_clients(
 ) -> None:
     """Replace clients' tokens on every node. Their models are kept.
 
-    A revoked client is readmitted if it is the only one, and otherwise stays revoked.
+    A revoked client is readmitted if it is the only argument, and otherwise stays revoked.
     """
     if not client_ids:
         raise click.UsageError("give CLIENT_IDS or --list")
     generations = None
-    if len(client_ids) == 1:
+    if is_single := len(client_ids) == 1 and not click.get_current_context().params["list_file"]:
         admin.get_client_status(federation, client_ids[0])  # A mistyped id must not enroll a new client.
     else:
         client_ids = list(generations := _select_valid_clients(admin, federation, client_ids))
     old = [load_existing_file(output_directory, federation, each) for each in client_ids]
     new = list(map(generate_credentials, client_ids))
     rotate_into_directory(admin, federation, new, output_directory, generations)
-    if len(new) == 1:
+    if is_single:
         (client_id,) = client_ids
         click.echo(f"Wrote {output_directory / client_id}.toml; the previous token of {client_id} is invalid")
     else:
@@ -198,12 +202,15 @@ def rotate_clients(
 
 def _select_valid_clients(admin: AdminClient, federation: str, client_ids: list[str]) -> dict[str, int]:
     """Return the `credential_generation` of each. A list of the fleet may still have closed stores."""
+    admin.local_files.check_enrollment(federation, client_ids)
     clients = admin.list_clients(federation)
     token_hashes = read_token_hashes(admin, federation, clients, needs_archive=True)
     if unknown_ids := [each for each in client_ids if each not in token_hashes]:
         raise NotFoundError(f"nothing was rotated, since {describe_client_ids(unknown_ids)} is not enrolled")
     if revoked_ids := [each for each in client_ids if not token_hashes[each]]:
-        click.echo(f"Left revoked (a rotation of one client readmits it): {describe_client_ids(revoked_ids)}")
+        click.echo(
+            f"Left revoked (a rotation of its id alone readmits it): {describe_client_ids(revoked_ids)}"
+        )
     generations = {client.client_id: client.credential_generation for client in clients}
     return {each: generations.get(each, 0) for each in client_ids if token_hashes[each]}
 

@@ -428,10 +428,17 @@ def _print_missing_changes(
             f"The backup lacks {missing.extension_count} extensions of the model, which clients "
             "may use. Before 'resume', repeat each 'extend' or 'extend-catalog' with the same file."
         )
+        for extension in missing.extensions:
+            click.echo(f"  extended to: {extension.summary}")
     if client_ids := missing.plan.unconfirmed_erasure_ids:
         click.echo(f"ANOTHER CLUSTER has erased these clients: {', '.join(client_ids)}.")
     if missing.plan.unarchived_sequences:
         click.echo(describe_unarchived_uploads(missing.plan))
+    if missing.status.has_served and missing.plan.head and missing.plan.other_owner:
+        click.echo(
+            "This copy is older than the archive. To keep the later uploads, first run: "
+            f"fedkin federation restore --from-archive {name} --replace"
+        )
     if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")
     for warning in missing.local.warnings:

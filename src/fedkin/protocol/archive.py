@@ -17,6 +17,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from fedkin.protocol.admin import CredentialState, StaleReads
+from fedkin.protocol.extensions import Extension
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location
 from fedkin.protocol.rollback_log import RollbackLog
 from fedkin.protocol.schema import compute_digest
@@ -58,6 +59,8 @@ class WriterProgress(ArchiveObject, frozen=True):
     """The store's change time of the object `identity`. A copy of the archive has another."""
     node_addresses: tuple[str, ...] = ()
     """By node index. Clones of the machines that run beside them have others."""
+    s3_url: str = ""
+    """Of an archive in S3, whose replicas keep each object's change time."""
 
 
 class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):
@@ -103,6 +106,8 @@ class ControlRecord(ArchiveObject, frozen=True):
     """Unix time of the write. It is the only field in which two nodes' copies of a record differ."""
     extension_count: int = 0
     rollback_log: RollbackLog = []
+    extensions: list[Extension] = []
+    """Empty before level 2."""
 
 
 class BackupProgress(Struct, frozen=True, array_like=True):

@@ -11,6 +11,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta, Struct
 
+from fedkin.protocol.extensions import Extension
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Phase, Receipt, Shape
 from fedkin.protocol.rollback_log import RollbackLog
 from fedkin.protocol.schema import TensorSpec
@@ -291,6 +292,7 @@ class PhaseStatus(Struct, frozen=True):
     """Set while the old uploads and lineages of its import are incomplete."""
     extension_count: int = 0
     rollback_log: RollbackLog = []
+    extensions: list[Extension] = []
 
     @property
     def has_served(self) -> bool:

@@ -24,9 +24,11 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
+    ConflictError,
     InvalidRequestError,
     NotFoundError,
 )
+from fedkin.protocol.extensions import summarize_extension
 from fedkin.protocol.messages import (
     FederationInfo,
     FederationSettings,
@@ -106,6 +108,14 @@ class AdminClient(TokenApi, ReplacementApi):
         It gives the initial values of what is added. If the federation has that shape, nothing changes.
         """
         schema, status = Schema.from_parameters(parameters), self.get_phase(name)
+        if status.phase == "suspended" and (missing := self.find_missing_changes(name).extensions):
+            summary = summarize_extension(self.get_federation(name).tensors, schema.tensors)
+            if summary not in ("", missing[0].summary):  # No extension can be undone.
+                raise ConflictError(
+                    f"federation {name!r} was not extended to {summary}, because its clients use the "
+                    f"extension to {missing[0].summary}, which the backup lacks: repeat that one first. "
+                    "For a catalog, pass its number of rows as --product-capacity"
+                )
         path = add_query(
             f"{get_path(name)}/parameters",
             history_id=status.history_id,
@@ -114,7 +124,7 @@ class AdminClient(TokenApi, ReplacementApi):
         info = self._fetch_message(
             Request("PUT", path, [schema.header, schema.pack(parameters)]), FederationInfo
         )
-        self.local_files.save_federation(name)
+        self.wait_for_changes(name, invalidates_tokens=False)
         return info
 
     def delete_federation(self, name: str, *, confirm: str) -> None:

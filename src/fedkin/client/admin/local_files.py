@@ -201,7 +201,9 @@ class LocalFiles:
         )
         changes = functools.reduce(SavedState.add_credentials, reversed(states)).create_changes(clients)
         changes.counter_floor = max(each.counter_floor for each in states)
-        changes.extension_count = max(each.extension_count for each in states)
+        # A partial state has the suspended copy's extensions, which may be wrong repetitions.
+        largest = max(reversed(states), key=lambda each: (not each.is_partial, each.extension_count))
+        changes.extension_count, changes.extensions = largest.extension_count, largest.extensions
         changes.is_deleted = any(
             state.end == "deleted" or directory.list_deletion_marks(state) for directory, state in found
         )

@@ -7,6 +7,7 @@ import msgspec
 
 from fedkin.protocol.admin import ClientSummary, CredentialState, RestoreReport
 from fedkin.protocol.archive import TakeOverPlan
+from fedkin.protocol.extensions import Extension, count_missing_extensions
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
 from fedkin.protocol.take_over import describe_unknown_changes, list_changed_settings, merge_settings
@@ -27,6 +28,7 @@ class LocalChanges:
     extension_count: int = 0
     rollback_log: list[LoggedRollback] = field(default_factory=list)
     settings_generation: int = 0
+    extensions: list[Extension] = field(default_factory=list)
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
         for client_id, state in states.items():
@@ -87,9 +89,17 @@ class MissingChanges:
     @property
     def extension_count(self) -> int:
         """The number of later extensions. Neither source has their parameters."""
-        return max(
-            self.plan.missing_extension_count, self.local.extension_count - self.status.extension_count
+        local = self.local
+        local_count = count_missing_extensions(
+            self.status.extensions, local.extensions, local.extension_count
         )
+        return max(self.plan.missing_extension_count, local_count)
+
+    @property
+    def extensions(self) -> list[Extension]:
+        """Those of the `extension_count` that a source describes."""
+        later = max(self.plan.head.extensions if self.plan.head else [], self.local.extensions, key=len)
+        return later[-self.extension_count :] if self.extension_count else []
 
     @property
     def rollbacks(self) -> list[LoggedRollback]:

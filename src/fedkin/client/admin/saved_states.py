@@ -16,6 +16,7 @@ import msgspec
 from fedkin.client.admin.missing_changes import LocalChanges, select_missing_states
 from fedkin.protocol.admin import ClientSummary, CredentialState
 from fedkin.protocol.errors import ConfigurationError, ConflictError
+from fedkin.protocol.extensions import Extension
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.messages import FederationSettings
@@ -56,6 +57,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     source_id: str = ""
     """Of the import, if any."""
     settings_generation: Counter = 0
+    extensions: list[Extension] = []
     is_partial: bool = False
     """Whether it has only the changes during one suspension. It has a file of its own then."""
 
@@ -81,6 +83,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             rollback_log=status.rollback_log,
             source_id=status.source_id or "",
             settings_generation=status.settings_generation,
+            extensions=status.extensions,
         )
 
     def add_credentials(self, other: "SavedState") -> "SavedState":

@@ -124,7 +124,9 @@ class FollowingTransport(Transport):
                 if (
                     is_unserved
                     and has_left
-                    and await self._probe_configured_cluster(request.token, timeout_s)
+                    and await self._probe_configured_cluster(
+                        request.token or self._join_known_tokens(), timeout_s
+                    )
                 ):
                     await self._use_endpoints(self._configured)
                     continue
@@ -159,6 +161,10 @@ class FollowingTransport(Transport):
     def _can_recover_token(self, request: Request, error: FedkinError) -> bool:
         """Whether the same cluster may accept another token, so that `error` says nothing about the move."""
         return isinstance(error, TokenExpiredError)
+
+    def _join_known_tokens(self) -> str | None:
+        """Return all tokens that another cluster may accept, unless there is only the current one."""
+        return None
 
     async def _follow_move(self, location: Location) -> None:
         endpoints = location.endpoints

@@ -112,6 +112,10 @@ class RenewingTransport(FollowingTransport):
             has_untried_tokens and bool(self._file.load_tokens().list_tokens())
         )
 
+    def _join_known_tokens(self) -> str | None:
+        tokens = self._file.load_tokens().list_tokens()
+        return " ".join([self._credentials.token, *tokens]) if tokens else None
+
     def _open_token_file(self) -> None:
         self._file = TokenFile(self._state_directory, self._credentials.token, self._credentials_path)
         self._token = self._file.load_tokens().current or self._credentials.token

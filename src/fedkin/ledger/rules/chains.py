@@ -21,6 +21,7 @@ from fedkin.ledger.records import (
 from fedkin.ledger.state import Client, Federation, LedgerState
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.archive import ArchivedCredential, ArchivedPhase, ControlRecord
+from fedkin.protocol.extensions import list_extensions
 from fedkin.protocol.messages import Phase
 from fedkin.protocol.schema import compute_digest
 
@@ -128,6 +129,7 @@ def _create_record(
         base_index=chain.first_index if chain.archived_round_id or not chain.has_later_changes else None,
         extension_count=len(federation.definition.earlier_shapes),
         rollback_log=lifecycle.rollback_log,
+        extensions=list_extensions(federation.definition.list_shapes()) if cluster.level >= 2 else [],
     )
 
 

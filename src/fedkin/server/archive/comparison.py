@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.archive import ControlRecord, TakeOverPlan
+from fedkin.protocol.extensions import count_missing_extensions
 from fedkin.protocol.take_over import list_changed_settings
 from fedkin.protocol.transfer import ExportSummary, PhaseStatus, get_backup_history_id, is_move_source
 from fedkin.server.archive.chains import may_continue_chain
@@ -40,7 +41,8 @@ async def compare_with_chain(
                 plan, chain_state="incomplete", cause=cause, unconfirmed_erasure_ids=plan.erased_ids
             )
         is_later = head.history_id != history_id or head.round_id >= imported.summary.round_id
-    plan = replace(plan, missing_extension_count=max(0, head.extension_count - status.extension_count))
+    count = count_missing_extensions(status.extensions, head.extensions, head.extension_count)
+    plan = replace(plan, missing_extension_count=count)
     if not is_later:
         return plan
     if status.has_served:

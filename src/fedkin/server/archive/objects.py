@@ -48,6 +48,7 @@ class ArchiveObjects:
 
     def __init__(self, store: ObjectStore) -> None:
         self.store = store
+        self.s3_url = store.url if "://" in store.url else ""
 
     async def read_object(self, key: str, object_type: type[ObjectType]) -> ObjectType | None:
         if (content := await self.store.read_object(key)) is None:

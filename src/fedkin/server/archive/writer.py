@@ -86,7 +86,13 @@ class Writer:
             # An intact node would take the higher counters of a diverged one for a rollback.
             position, last_upload_id = await self._replica_check.read_undisputed_counters()
             progress = WriterProgress(
-                position, last_upload_id, get_time_ms(), interval_s, identity_time_ns, self._get_addresses()
+                position,
+                last_upload_id,
+                get_time_ms(),
+                interval_s,
+                identity_time_ns,
+                self._get_addresses(),
+                self._objects.s3_url,
             )
             key = get_progress_key(cluster.archive.writer_id)
             await self._objects.store.overwrite_object(key, encode_object(progress))

@@ -5,6 +5,7 @@ import time
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.errors import FederationMovedError, OverloadedError, UploadRefusedError
+from fedkin.protocol.extensions import list_extensions
 from fedkin.protocol.messages import ArchiveState
 from fedkin.protocol.transfer import PhaseStatus
 
@@ -120,4 +121,5 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         backfill=backfill.get_cursor() if (backfill := lifecycle.pending_backfill) else None,
         extension_count=len(federation.definition.earlier_shapes),
         rollback_log=lifecycle.rollback_log,
+        extensions=list_extensions(federation.definition.list_shapes()),
     )

@@ -85,11 +85,20 @@ class TakeOverService:
         if not (federation := self._context.state.federations.get(name)):
             return credential_time_ms
         status = create_phase_status(self._context.config, self._context.state, federation)
-        if (status.phase, status.archive_state) != ("suspended", "unowned"):
+        if status.phase != "suspended" or status.archive_state not in ("unowned", "none"):
             return credential_time_ms
+        client_ids, setting_names = (
+            _list_changed_clients(federation),
+            list_edited_settings(federation, status),
+        )
         if credential_time_ms is None:
             credential_time_ms = status.credential_time_ms
-        if not ((client_ids := _list_changed_clients(federation)) or is_deletion):
+        elif status.archive_state == "none":  # The caller has saved those that it can.
+            saved_ids = set(
+                federation.clients if status.has_served else federation.lifecycle.overriding_client_ids
+            )
+            client_ids = [each for each in client_ids if each not in saved_ids]
+        if not (client_ids or setting_names or is_deletion):
             return credential_time_ms
         plan = (await self._create_plan(federation, is_rehearsal=False)).plan
         if plan.chain_state == "unreachable":
@@ -100,6 +109,8 @@ class TakeOverService:
             return credential_time_ms
         if client_ids:
             reason = f"only this copy has the changes of {len(client_ids):,} clients, such as {client_ids[0]}"
+        elif setting_names:
+            reason = f"only this copy has the change of {', '.join(setting_names)}"
         elif plan.head and plan.head.phase in ("active", "suspended"):
             reason = (
                 "this copy cannot record its deletion, so the continuous backup and the tokens would stay"
@@ -241,6 +252,8 @@ class TakeOverService:
         progress = await read_progress(objects, head.writer_id)
         if not progress or progress.identity_time_ns != await objects.store.get_change_time_ns(IDENTITY_KEY):
             content.defect = "the archive is a copy, and the original may have later records"
+        elif progress.s3_url not in ("", objects.s3_url):
+            content.defect = f"it may be an outdated copy of {progress.s3_url}, to which the owner wrote"
         plan = TakeOverPlan(
             "incomplete" if content.defect else "complete",
             content.defect,
@@ -311,13 +324,17 @@ def _add_changes(federation: Federation, findings: _Findings) -> TakeOverPlan:
 
 
 def _list_changed_clients(federation: Federation) -> list[str]:
-    """Return those that were enrolled, rotated, revoked or erased during the suspension."""
-    enrolled_ids = (
+    """Return those that were enrolled, rotated, revoked, erased or repartitioned during the suspension."""
+    lifecycle = federation.lifecycle
+    summary = lifecycle.imported.summary if lifecycle.imported else None
+    start_ms = max(lifecycle.history_start_ms, summary.credential_time_ms if summary else 0)
+    client_ids = (
         each.client_id
         for each in federation.clients_by_index
-        if not each.credential_time_ms and each.restore_mark and each.restore_mark.is_enrolled_later
+        if each.partition_time_ms > start_ms
+        or (not each.credential_time_ms and each.restore_mark and each.restore_mark.is_enrolled_later)
     )
-    return sorted({*federation.lifecycle.overriding_client_ids, *enrolled_ids})
+    return sorted({*lifecycle.overriding_client_ids, *client_ids})
 
 
 def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:
