@@ -20,7 +20,8 @@ its status names the latest uploads that its continuous backup lacks.
 **Wrong first design.** The probe sent a wrong client token, and read 401 as "serves" and 503 as "suspended", which would also have worked against release
 0.5.0. But a deleted federation answers 401 too, so a cancelled move could never have been resumed while its destination ran.
 
-**Not built.** A lease would be a guarantee, but an outage of the archive would then stop syncs.
+**Not built.** A lease would be a guarantee, but an outage of the archive would then stop syncs. So after a wrong statement two clusters can still acknowledge
+uploads, and `tests/transfer/test_open_limits.py` has an expected failure for that.
 
 **Cost.** An address that drops packets delays each of the two checks of a `resume` by the probe's timeout of 3 s. An owner that still runs release 0.5.0 does
 not answer the probe.

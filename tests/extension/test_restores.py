@@ -82,7 +82,9 @@ def test_lost_extension_is_repeated_only_with_its_tensors_and_values(
     with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
         admin, name = cluster.admin, create_federation(cluster, {"rows": np.zeros((4, 2), np.float32)}).name
         back_up_federation(admin, name, path := tmp_path / "backup")
+        earlier = cluster.create_client(name, "earlier")
         admin.extend_federation(name, {"rows": np.zeros((6, 2), np.float32)})
+        later = cluster.create_client(name, "a-later")
         admin.delete_federation(name, confirm=name)
         assert "extended to: rows [6, 2]" in run_command(cluster, "federation", "restore", str(path))
         with pytest.raises(ConflictError, match=r"extension to rows \[6, 2\]"):
@@ -92,3 +94,4 @@ def test_lost_extension_is_repeated_only_with_its_tensors_and_values(
         with pytest.raises(ConflictError, match="lacks 1 extensions"):
             admin.resume_federation(name, **options)
         admin.resume_federation(name, **options, accept_missing=True)
+        assert [len(each.get_model().parameters["rows"]) for each in (earlier, later)] == [4, 6]

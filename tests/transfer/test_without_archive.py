@@ -241,17 +241,8 @@ def test_restore_repeats_the_changes_of_every_admin_file_in_the_directory(
     run_command(first, "token", "create", f"{name}-staff", "--role", "owner", "--output", staff_path)
     run_command(None, "client", "revoke", name, "a", "--admin-file", staff_path)
     run_command(None, "client", "erase", name, "b", "--confirm", "b", "--admin-file", staff_path)
-    run_command(
-        None,
-        "cluster",
-        "init",
-        "localhost",
-        "--no-archive",
-        "--directory",
-        tmp_path / "new",
-        "--replaces",
-        first.directory,
-    )
+    options = "--no-archive", "--directory", tmp_path / "new", "--replaces", first.directory
+    assert name in run_command(None, "cluster", "init", "localhost", *options)
     first.admin.suspend_federation(name)
     with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path / "new")) as admin:
         for skipped_ids, has_upload in (["b"], True), ([], True):  # The second restore keeps that decision.

@@ -29,7 +29,9 @@ def set_archive(url: str, directory: Path) -> None:
     files.create_archive_directory(url, configs[0].members)
     probe_archive(url)
     files.update_settings({"archive": url})
-    click.echo("Copy every node.toml to its host, then restart one node at a time.")
+    click.echo(
+        "Copy every node.toml to its host, with that host's own edits, then restart one node at a time."
+    )
     if configs[0].archive not in (None, url):
         click.echo("Unless it is a current copy of the old archive, then run 'fedkin cluster archive reset'.")
 

@@ -17,7 +17,7 @@ from fedkin.cli.options.addresses import DEFAULT_PORT, parse_address
 from fedkin.cli.options.admin import print_table
 from fedkin.cli.options.cluster_directory import cluster_directory_option, new_cluster_directory_option
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH, FILE_PATH
-from fedkin.client.admin.local_files import copy_local_files
+from fedkin.client.admin.local_files import copy_local_files, list_saved_federations
 from fedkin.cluster.config import is_loopback, load_config
 from fedkin.cluster.etcd.member_state import write_bootstrap_marker
 from fedkin.cluster.founders import bootstrap_if_founder
@@ -177,6 +177,8 @@ def initialize_cluster(
         click.echo(f"Every node must be able to write to the archive {archive_url}.")
     else:
         click.echo(f"The cluster has no archive, {_NO_ARCHIVE_COST}. 'fedkin cluster archive set' adds one.")
+    if old_files and (names := list_saved_federations(files.admin_path)):
+        click.echo(f"Then restore each federation of the old cluster. These are known: {', '.join(names)}.")
     if settings.get("public_endpoint") and not load_balancer:
         click.echo(
             f"It keeps the load balancer {settings['public_endpoint']}, which must lead to the new nodes. A "

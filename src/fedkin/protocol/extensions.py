@@ -16,6 +16,8 @@ class Extension(Struct, frozen=True, array_like=True):
     """Of the resulting shape."""
     summary: str
     """See `summarize_extension`."""
+    client_count: int
+    """The clients that were enrolled before it."""
 
 
 def summarize_extension(old_tensors: Sequence[TensorSpec], new_tensors: Sequence[TensorSpec]) -> str:
@@ -27,7 +29,7 @@ def summarize_extension(old_tensors: Sequence[TensorSpec], new_tensors: Sequence
 
 def list_extensions(shapes: Sequence[Shape]) -> list[Extension]:
     return [
-        Extension(new.initial_digest, summarize_extension(old.tensors, new.tensors))
+        Extension(new.initial_digest, summarize_extension(old.tensors, new.tensors), old.client_count)
         for old, new in itertools.pairwise(shapes)
     ]
 
@@ -36,6 +38,8 @@ def count_missing_extensions(
     present: Sequence[Extension], later: Sequence[Extension], later_count: int
 ) -> int:
     """One that was repeated with other values counts as missing. Release 0.5.0 kept only `later_count`."""
-    pairs = enumerate(zip(present, later, strict=False))
+    pairs = enumerate(
+        zip(*([each.initial_digest for each in side] for side in (present, later)), strict=False)
+    )
     common_count = next((index for index, (first, second) in pairs if first != second), len(present))
     return max(0, later_count - common_count)

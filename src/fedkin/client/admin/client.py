@@ -24,11 +24,9 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
-    ConflictError,
     InvalidRequestError,
     NotFoundError,
 )
-from fedkin.protocol.extensions import summarize_extension
 from fedkin.protocol.messages import (
     FederationInfo,
     FederationSettings,
@@ -108,14 +106,8 @@ class AdminClient(TokenApi, ReplacementApi):
         It gives the initial values of what is added. If the federation has that shape, nothing changes.
         """
         schema, status = Schema.from_parameters(parameters), self.get_phase(name)
-        if status.phase == "suspended" and (missing := self.find_missing_changes(name).extensions):
-            summary = summarize_extension(self.get_federation(name).tensors, schema.tensors)
-            if summary not in ("", missing[0].summary):  # No extension can be undone.
-                raise ConflictError(
-                    f"federation {name!r} was not extended to {summary}, because its clients use the "
-                    f"extension to {missing[0].summary}, which the backup lacks: repeat that one first. "
-                    "For a catalog, pass its number of rows as --product-capacity"
-                )
+        if status.phase == "suspended":
+            Resumption(self, self.local_files, name, is_rehearsal=True).prepare_extension(schema.tensors)
         path = add_query(
             f"{get_path(name)}/parameters",
             history_id=status.history_id,

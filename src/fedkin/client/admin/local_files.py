@@ -256,6 +256,14 @@ def copy_local_files(old_admin_path: Path, new_admin_path: Path) -> None:
             write_atomically(target, source.read_bytes(), 0o600)
 
 
+def list_saved_federations(admin_path: Path) -> list[str]:
+    """Return those that the admin files in its directory have seen, and not seen deleted or moved."""
+    directories = SavedStates(admin_path.with_suffix(saved_states.SUFFIX)).list_sibling_directories()
+    states = [state for each in directories for state in each.list_states()]
+    ended_names = {each.federation for each in states if each.end}
+    return sorted({each.federation for each in states} - ended_names)
+
+
 @contextmanager
 def _warn_if_unsaved(is_required: bool = False) -> Iterator[None]:
     try:

@@ -19,6 +19,8 @@ from fedkin.migrations.client.legacy_logs import ChangeLog, add_logged_changes
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.archive import TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
+from fedkin.protocol.extensions import summarize_extension
+from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.take_over import check_statements
 from fedkin.protocol.transfer import PhaseStatus
 
@@ -95,6 +97,29 @@ class Resumption:
             logs.append(self.files.read_change_log(self.name, status.origin_id))
         add_logged_changes(local, logs, self.accepted_branch_ids, status, clients, report.time_s)
         return compute_missing_changes(status, report, clients, plan, local)
+
+    def prepare_extension(self, tensors: Sequence[TensorSpec]) -> None:
+        """Raise unless `tensors` repeats the first missing extension, and add the clients that preceded it.
+
+        No extension can be undone, and a client starts in the shape that was the newest at its enrollment.
+        """
+        missing, info = self.find_missing_changes(), self.admin.get_federation(self.name)
+        if not (missing.extensions and (summary := summarize_extension(info.tensors, tensors))):
+            return
+        if summary != (extension := missing.extensions[0]).summary:
+            raise ConflictError(
+                f"federation {self.name!r} was not extended to {summary}, because its clients use the "
+                f"extension to {extension.summary}, which the backup lacks: repeat that one first. For a "
+                "catalog, pass its number of rows as --product-capacity"
+            )
+        present_ids = {each.client_id for each in self.admin.list_clients(self.name)}
+        states = missing.plan.changes | missing.local_states
+        items = itertools.islice(
+            (item for item in states.items() if item[0] not in present_ids),
+            max(0, extension.client_count - info.client_count),
+        )
+        while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
+            self.admin.repeat_changes(self.name, missing.status, batch)
 
     def _take_over_federation(self, request: TakeOverRequest, has_rollbacks: bool) -> TakeOverResult:
         """A repeated rollback can outlast the timeout of a request."""

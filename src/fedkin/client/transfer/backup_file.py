@@ -84,7 +84,8 @@ def check_replaceable(path: Path, definition: ExportDefinition) -> None:
     assert isinstance(old, ExportDefinition)
     if (old.name, old.origin_id) != (definition.name, definition.origin_id):
         raise ConfigurationError(
-            f"{path} is a backup of another federation, {old.name!r}: choose another file"
+            f"{path} is a backup of another federation, {old.name!r}"
+            f"{' (one of the two may be a rehearsal)' * (old.name == definition.name)}: choose another file"
         )
 
 

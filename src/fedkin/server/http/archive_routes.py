@@ -53,7 +53,10 @@ class ArchiveRoutes:
         has changed: repeat the request.
         """
         if not self._restores:
-            raise ConflictError("this cluster has no archive: name it with 'fedkin cluster archive set'")
+            raise ConflictError(
+                "this cluster has no archive: if the lost cluster had one, name it with 'fedkin cluster "
+                "archive set', and otherwise restore a backup file"
+            )
         origin_id, replaced_id = (request.parameters.get(key, "") for key in ("origin_id", "replaces"))
         is_started = await self._restores.start_restore(
             request.get_name("federation"),
