@@ -13,6 +13,8 @@ inference can fix that. Either a witness outside the site has the change, or the
 
 ## Take-over or rehearsal
 
+This choice was reversed after release 0.5.0, because [a rehearsal took over a stopped cluster](bugs/rehearsal-takes-over-stopped-cluster.md).
+
 A rehearsal and a real restore send the same requests. The log guessed from branches, clocks and cluster ids. Now the operator says it.
 
 | Option | Verdict |

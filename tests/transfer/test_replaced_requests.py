@@ -35,3 +35,15 @@ def test_replacement_keeps_a_concurrent_revocation(first, name, tmp_path, monkey
     run_command(first, *arguments, input_text=f"{name}\n")
     resume_federation(first, name)
     client.send("GET").assert_error(401, "authentication_failed")
+
+
+def test_valid_token_gets_a_retryable_error_after_a_move_and_the_deletion_of_the_source(first, second, name):
+    body = create_body(1.0, size=4)
+    first.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(first, name)
+    with client.start_upload(1, len(body)) as connection:
+        run_command(first, "federation", "move", name, "--to", second.admin_path)
+        first.admin.delete_federation(name, confirm=name)
+        connection.sendall(body)
+        assert read_response(connection).status in (421, 503)
+    assert client.send("PUT", "/uploads/1", body).status == 421

@@ -434,7 +434,7 @@ def _print_missing_changes(
         click.echo(f"ANOTHER CLUSTER has erased these clients: {', '.join(client_ids)}.")
     if missing.plan.unarchived_sequences:
         click.echo(describe_unarchived_uploads(missing.plan))
-    if missing.status.has_served and missing.plan.head and missing.plan.other_owner:
+    elif missing.status.has_served and missing.plan.head and missing.plan.other_owner:
         click.echo(
             "This copy is older than the archive. To keep the later uploads, first run: "
             f"fedkin federation restore --from-archive {name} --replace"

@@ -121,6 +121,8 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
             restored = runtime.federation.clients.get(caller.client_id)
             if restored and caller.token_hash in (None, restored.token_hash):
                 raise UploadRefusedError(f"federation {caller.federation!r} was replaced during the request")
+        if caller.federation in context.state.cluster.locations:
+            raise UnavailableError(f"federation {caller.federation!r} has moved during the request")
         error_type = NotFoundError if caller.credential_generation is None else AuthenticationError
         raise error_type(f"federation {caller.federation!r} was deleted")
     if caller.credential_generation is not None and runtime.federation.lifecycle.phase == "moved":
