@@ -6,12 +6,14 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 
 from fedkin.client.fit_call import FitCall
+from fedkin.client.model import Model
 from fedkin.client.sync.state import StateDirectory
 from fedkin.client.validation.selection import Selector
 from fedkin.client.validation.state_file import read_state
 from fedkin.protocol.errors import ModelReplacedError
 from fedkin.protocol.file_lock import POLL_INTERVAL_S, FileLock
 from fedkin.protocol.schema import Parameters
+from fedkin.protocol.shapes import fill_parameters
 
 _logger = logging.getLogger("fedkin.client")
 
@@ -32,10 +34,17 @@ def lock_fit_call(call: FitCall) -> closing[FileLock]:
     return closing(lock)
 
 
-def read_private_parameters(directory: StateDirectory) -> Parameters:
-    """Return the parameters that the last call of `fit` has chosen, or none after a later rollback."""
+def read_private_parameters(directory: StateDirectory, model: Model | None = None) -> Parameters:
+    """Return the parameters that the last call of `fit` has chosen, or none after a later rollback.
+
+    With `model`, they have its shape, and its values in what an extension has added.
+    """
     with directory.translate_os_errors():
         header, models = read_state(directory.path / "fit.bin")
     if "cloud" not in models or header.rollback_version < directory.state.rollback_version:
         return {}
-    return Selector(header.statistics, models).compute_parameters()
+    parameters = Selector(header.statistics, models).compute_parameters()
+    if model is None:
+        return parameters
+    local = {name: parameters[name] for name in header.local_names}
+    return local | fill_parameters(parameters, model.parameters)

@@ -91,13 +91,30 @@ class AsyncClient:
         `version`, it is that version, or `ExpiredError` is raised if one of its inputs is not retained.
         """
         async with self._lock_directory():
-            return await (self._read_model() if version is None else self._reader.read_version(version))
+            if version is None:
+                return await self._read_model()
+            return await self._own_rows.restore_version_rows(await self._reader.read_version(version))
 
-    async def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
-        """`get_model` for adapters. No upload of another process comes between the model and its files."""
+    async def get_model_and_files(
+        self, read_files: Callable[[Model], T], is_returned: bool = True
+    ) -> tuple[Model, T]:
+        """`get_model` for adapters. No upload of another process comes between the model and its files.
+
+        Without `is_returned`, the program does not get the model, so `base_version` stays.
+        """
         async with self._lock_directory():
-            model = await self._read_model()
+            model = await self._read_model(is_returned)
             return model, await self.directory.run_write(lambda: read_files(model))
+
+    async def set_returned_version(self, version: int) -> None:
+        """For adapters: the program gets the model `version`, which was read without `is_returned`."""
+        async with self._lock_directory():
+            await self._reader.set_returned_version(version)
+
+    async def reload_state(self) -> None:
+        """For adapters: update `directory.state`, once the last write of a cancelled call has ended."""
+        async with self.directory.lock(self._get_lock_timeout_s()):
+            pass
 
     async def fit(
         self,
@@ -118,11 +135,15 @@ class AsyncClient:
             await asyncio.sleep(POLL_INTERVAL_S)
         with closing(lock):
             while True:
-                model = await self.get_model()
+                async with self._lock_directory():
+                    model = await self._read_model(is_returned=False)
                 with ignore_replacement():
                     if (upload := await _run_step(dataset, call.prepare_upload, model)) is not None:
-                        model = await self.sync(upload, base_version=model.version)
-                    return await _run_step(dataset, call.select_model, model)
+                        model = await self._sync(upload, key, model.version, is_returned=False)
+                    result = await _run_step(dataset, call.select_model, model)
+                    await self.set_returned_version(result.version)
+                    await _run_step(dataset, lambda _: call.save_result(), result)
+                    return result
 
     async def load_fit_parameters(self) -> Parameters | None:
         """Return the parameters of the last complete `fit`, or None before the first. Needs no cluster."""
@@ -143,13 +164,7 @@ class AsyncClient:
         `base_version` is the version that `parameters` were trained from, by default the last one that this
         client has returned. If a rollback has replaced it, the call raises `ModelReplacedError`.
         """
-        with track_delivery() as delivery:
-            receipt, model = await self.submit_upload(
-                parameters, delivery, returns_model=True, key=key, base_version=base_version
-            )
-            assert model is not None
-            self.directory.set_delivered(receipt)
-        return model
+        return await self._sync(parameters, key, base_version, is_returned=True)
 
     async def upload(
         self,
@@ -174,6 +189,7 @@ class AsyncClient:
         stage_files: StageCallback | None = None,
         key: UploadKey | None = None,
         base_version: int | None = None,
+        is_returned: bool = True,
     ) -> tuple[Receipt, Model | None]:
         """Upload `parameters`. Equal ones are a retry until `directory.set_delivered` gets the receipt."""
         arrays = convert_to_arrays(parameters)
@@ -184,7 +200,7 @@ class AsyncClient:
                 is_locked = True
                 await self.directory.wait_for_delivery(delivery)
                 receipt, model = await self._uploader.submit_upload(
-                    arrays, returns_model, stage_files, key, base_version
+                    arrays, returns_model, stage_files, key, base_version, is_returned
                 )
                 if model is not None:
                     model = await self._own_rows.restore_rows(model)
@@ -206,7 +222,7 @@ class AsyncClient:
         Raises `InvalidUploadError` if the federation has no such shape.
         """
         arrays = None if parameters is None else convert_to_arrays(parameters)
-        async with self.directory.lock(self._get_lock_timeout_s()):
+        async with self._lock_directory():
             if not self.directory.state.tensors:
                 await self._reader.read_model(is_returned=False)
             await self._uploader.select_shape(arrays)
@@ -247,17 +263,33 @@ class AsyncClient:
             async with self._lock_directory():
                 pass
 
-    async def _read_model(self) -> Model:
+    async def _sync(
+        self,
+        parameters: Mapping[str, ArrayLike],
+        key: UploadKey | None,
+        base_version: int | None,
+        is_returned: bool,
+    ) -> Model:
+        with track_delivery() as delivery:
+            receipt, model = await self.submit_upload(
+                parameters, delivery, True, key=key, base_version=base_version, is_returned=is_returned
+            )
+            assert model is not None
+            self.directory.set_delivered(receipt)
+        return model
+
+    async def _read_model(self, is_returned: bool = True) -> Model:
         if self.directory.state.pending_digest is not None or not self._reader.is_reconciled:
             try:
                 await self._reader.reconcile_state(min(QUORUM_PROBE_TIMEOUT_S, self.transport.timeout_s))
             except UnavailableError:
                 # A stale read needs no quorum. Any other answer shows that there is one after all.
                 if (received := await self._reader.fetch_model()).model.is_stale:
-                    return await self._own_rows.restore_rows(await self._reader.save_model(received))
+                    model = await self._reader.save_model(received, is_returned)
+                    return await self._own_rows.restore_rows(model)
                 await self._reader.reconcile_state()
             await self._uploader.complete_pending_upload()
-        return await self._own_rows.restore_rows(await self._reader.read_model())
+        return await self._own_rows.restore_rows(await self._reader.read_model(is_returned))
 
     def _get_lock_timeout_s(self) -> float:
         """A request of the lock's holder may take this long."""

@@ -70,9 +70,21 @@ class Client:
         """Return the current cloud model, or a retained `version`. Version 0 holds the initial parameters."""
         return run_blocking(self._client.get_model(version))
 
-    def get_model_and_files(self, read_files: Callable[[Model], T]) -> tuple[Model, T]:
-        """`get_model` for adapters. No upload of another process comes between the model and its files."""
-        return run_blocking(self._client.get_model_and_files(read_files))
+    def get_model_and_files(
+        self, read_files: Callable[[Model], T], is_returned: bool = True
+    ) -> tuple[Model, T]:
+        """For adapters. See `AsyncClient.get_model_and_files`."""
+        return run_blocking(self._client.get_model_and_files(read_files, is_returned))
+
+    def reload_state(self) -> None:
+        """For adapters. See `AsyncClient.reload_state`."""
+        run_blocking(self._client.reload_state())
+
+    def complete_fit(self, call: FitCall, result: Model) -> Model:
+        """For adapters: the last step of `fit`, after which the program gets `result`."""
+        run_blocking(self._client.set_returned_version(result.version))
+        call.save_result()
+        return result
 
     def fit(
         self,
@@ -101,11 +113,13 @@ class Client:
         call = FitCall(self.directory, dataset, parameters, local_parameters, key, self.base_version)
         with lock_fit_call(call):
             while True:
-                model = self.get_model()
+                model, _ = self.get_model_and_files(lambda model: None, is_returned=False)
                 with ignore_replacement():
                     if (upload := call.prepare_upload(model)) is not None:
-                        model = self.sync(upload, base_version=model.version)
-                    return call.select_model(model)
+                        model = self.sync_and_apply(
+                            upload, lambda model: model, None, key, model.version, is_returned=False
+                        )
+                    return self.complete_fit(call, call.select_model(model))
 
     def load_fit_parameters(self) -> Parameters | None:
         """Return the parameters of the last complete `fit`, or None before the first. Needs no cluster."""
@@ -135,6 +149,7 @@ class Client:
         stage_files: StageCallback | None = None,
         key: UploadKey | None = None,
         base_version: int | None = None,
+        is_returned: bool = True,
     ) -> T:
         """`sync` for adapters. Until `apply_model` has returned, equal parameters are a retry."""
 
@@ -142,7 +157,7 @@ class Client:
             assert model is not None
             return apply_model(model)
 
-        return self._run_upload(parameters, True, get_result, stage_files, key, base_version)
+        return self._run_upload(parameters, True, get_result, stage_files, key, base_version, is_returned)
 
     def upload(
         self,
@@ -193,13 +208,14 @@ class Client:
         stage_files: StageCallback | None = None,
         key: UploadKey | None = None,
         base_version: int | None = None,
+        is_returned: bool = True,
     ) -> T:
         """Record the delivery on the caller's thread, where a signal handler may raise at any point."""
         receipt = None
         try:
             with track_delivery() as delivery:
                 upload = self._client.submit_upload(
-                    parameters, delivery, returns_model, stage_files, key, base_version
+                    parameters, delivery, returns_model, stage_files, key, base_version, is_returned
                 )
                 receipt, model = run_blocking(upload)
                 result = get_result(receipt, model)

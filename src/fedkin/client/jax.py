@@ -89,18 +89,18 @@ class JaxAdapter(Generic[Tree]):
         self._key_types = {name: jax.random.key_impl(leaf) for name, leaf in leaves.items() if _is_key(leaf)}
         self._statistic_names = _find_statistic_names(template)
         self._prefixable_names = _find_statistic_names(template, requires_layer=False)
+        self._returned_version: int | None = None
         self._local_file = StagedFile(client.directory.path / LOCAL_FILE_NAME)
 
     def get_parameters(self) -> Tree:
         """Return the current cloud model as a tree."""
-        return self._convert_model(*self._client.get_model_and_files(self._read_local_arrays))
+        return self._return_model(*self._client.get_model_and_files(self._read_local_arrays))
 
     def get_private_parameters(self) -> Tree:
         """Return the result of the last `fit`, or the cloud model before the first."""
         model, local_arrays = self._client.get_model_and_files(self._read_local_arrays)
-        return self._create_tree(
-            model.parameters | read_private_parameters(self._client.directory), local_arrays
-        )
+        private = read_private_parameters(self._client.directory, model)
+        return self._create_tree(model.parameters | private, local_arrays)
 
     def sync(self, tree: Tree, *, key: UploadKey | None = None) -> Tree:
         """Upload `tree` and return the blended model. `key` is that of `Client.sync`.
@@ -113,7 +113,7 @@ class JaxAdapter(Generic[Tree]):
 
         def convert_model(model: Model) -> Tree:
             """The static fields are those of `tree`, which may differ from the template's."""
-            leaves = _name_leaves(self._convert_model(model, self._read_local_arrays(model)))
+            leaves = _name_leaves(self._return_model(model, self._read_local_arrays(model)))
             result: Tree = jax.tree.unflatten(treedef, [leaves[name] for name in names])
             return result
 
@@ -161,8 +161,8 @@ class JaxAdapter(Generic[Tree]):
         )
         with lock_fit_call(call := FitCall(self._client.directory, dataset, start, None, key, base_version)):
             while True:
-                model, local_arrays = self._client.get_model_and_files(self._read_local_arrays)
-                self._convert_model(model, local_arrays)
+                local_arrays = self._read_current_model()
+                model = self.model
                 local_arrays |= start_arrays
                 with ignore_replacement():
                     if (upload := call.prepare_upload(model)) is not None:
@@ -170,12 +170,26 @@ class JaxAdapter(Generic[Tree]):
                             upload,
                             lambda model: (model, self._read_local_arrays(model)),
                             self._prepare_staging(trained_arrays),
-                            base_version=model.version,
+                            key,
+                            model.version,
+                            is_returned=False,
                         )
-                    return self._convert_model(call.select_model(model), local_arrays)
+                    result = self._client.complete_fit(call, call.select_model(model))
+                    return self._return_model(result, local_arrays)
 
     def _get_base_version(self) -> int | None:
-        return self.model.version if hasattr(self, "model") else self._client.base_version
+        return self._client.base_version if self._returned_version is None else self._returned_version
+
+    def _read_current_model(self) -> Parameters:
+        """Set `model` without giving it to the program, and return its local arrays."""
+        model, local_arrays = self._client.get_model_and_files(self._read_local_arrays, is_returned=False)
+        self._convert_model(model, local_arrays)
+        return local_arrays
+
+    def _return_model(self, model: Model, local_arrays: Parameters) -> Tree:
+        tree = self._convert_model(model, local_arrays)
+        self._returned_version = model.version
+        return tree
 
     def _split_tree(self, tree: Tree) -> tuple[Parameters, Parameters]:
         """Return the arrays to upload, and those to save in the state directory."""
@@ -185,7 +199,7 @@ class JaxAdapter(Generic[Tree]):
         local_arrays = {name: arrays.pop(name) for name in self._initial_local_arrays}
         specs = {spec.name: spec for spec in self._client.directory.state.tensors}
         if not hasattr(self, "model") and (not specs or specs.keys() & local_arrays.keys()):
-            self.get_parameters()
+            self._read_current_model()
             specs = {spec.name: spec for spec in self._client.directory.state.tensors}
         saved_arrays = local_arrays | {name: arrays[name] for name in self._list_rounded_variances(specs)}
         # A federation may have a counter. It gets the value that the cluster already has.

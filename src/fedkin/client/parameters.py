@@ -33,6 +33,11 @@ def convert_to_arrays(parameters: Mapping[str, ArrayLike]) -> Parameters:
 def describe_tensors(arrays: Parameters) -> list[TensorSpec]:
     """Return the specifications for a local file, to which the limits of a federation do not apply."""
     dtype_names = {dtype.name: name for name, dtype in DTYPES.items()}
+    for name, array in arrays.items():
+        if array.dtype.name not in dtype_names:
+            raise InvalidUploadError(
+                f"tensor {name!r} has the dtype {array.dtype}, expected one of {', '.join(dtype_names)}"
+            )
     return [TensorSpec(name, dtype_names[array.dtype.name], array.shape) for name, array in arrays.items()]
 
 

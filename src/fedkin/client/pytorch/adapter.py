@@ -2,7 +2,8 @@
 
 import dataclasses
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from typing import Generic, SupportsFloat, TypeVar
 
 import numpy as np
@@ -13,12 +14,20 @@ from fedkin.client.client import Client
 from fedkin.client.fit_call import FitCall
 from fedkin.client.model import Model
 from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
+from fedkin.client.pytorch.digests import compute_tensor_digest
 from fedkin.client.pytorch.export import is_shareable_buffer
 from fedkin.client.pytorch.extra_states import compute_state_digests
 from fedkin.client.pytorch.inference.ages import ValueAges, list_program_constants
 from fedkin.client.pytorch.inference.checkpoints import CheckpointRecorder
 from fedkin.client.pytorch.inference.replaced_values import save_replaced_values
-from fedkin.client.pytorch.isolation import preserve_modes, record_optimizers
+from fedkin.client.pytorch.isolation import (
+    FrozenTensors,
+    Modes,
+    NonPersistentBuffers,
+    leave_evaluation_mode,
+    preserve_modes,
+    set_modes,
+)
 from fedkin.client.pytorch.loading import list_load_code, load_tensors
 from fedkin.client.pytorch.local_tensors import (
     FILE_NAME,
@@ -29,13 +38,14 @@ from fedkin.client.pytorch.local_tensors import (
     read_saved_tensors,
     select_local_tensors,
 )
+from fedkin.client.pytorch.optimizers import record_optimizers
 from fedkin.client.pytorch.proximal import compute_proximal_term
 from fedkin.client.pytorch.restoring import RestorePlan
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary
 from fedkin.client.sync.keys import UploadKey
 from fedkin.client.sync.own_rows import is_embedding
 from fedkin.client.validation.dataset import Dataset, Folds, RowIndexes
-from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError, OutcomeUnknownError
+from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidUploadError
 from fedkin.protocol.schema import Parameters
 
 Module = TypeVar("Module", bound=torch.nn.Module)
@@ -71,7 +81,13 @@ class TorchAdapter(Generic[Module]):
     ) -> None:
         self._client, self._module = client, module
         self._proximal_weight, self._after_load = proximal_weight, after_load
-        path, structure = client.directory.path, ModuleStructure(module)
+        self._program_modes: Modes = []
+        with self._access_tensors():
+            self._load_initial_state(keep_module, keep_unsaved_tensors)
+
+    def _load_initial_state(self, keep_module: bool | None, keep_unsaved_tensors: bool) -> None:
+        client = self._client
+        path, structure = client.directory.path, ModuleStructure(self._module)
         # Before the first request, which upgrades the state's format.
         self._has_old_state = client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
         self._check_load_code(structure, keep_module)
@@ -106,6 +122,8 @@ class TorchAdapter(Generic[Module]):
         self._recorder.install_hooks(structure, trained_names)
         self._buffer_digests = compute_buffer_digests(structure)
         """As of the end of the last call that uploaded. The program has set a buffer that differs."""
+        self._parameter_digests = self._compute_parameter_digests(structure)
+        """Likewise. The program has trained a parameter that differs."""
 
     def compute_proximal_loss(self) -> torch.Tensor:
         """Return FedAMP's term: `proximal_weight` / 2 times the squared distance from the cloud model.
@@ -129,9 +147,10 @@ class TorchAdapter(Generic[Module]):
                 "the last sync with a new TorchAdapter(client, module, keep_module=False)"
             )
         try:
-            with ignore_replacement():
-                return self._upload_module(key, self.model.version, is_from_fit=False)
-            return self._load_synced_model(self._client.get_model(), ModuleStructure(self._module))
+            with self._access_tensors():
+                with ignore_replacement():
+                    return self._upload_module(key, self.model.version, is_from_fit=False)
+                return self._load_synced_model(self._client.get_model(), ModuleStructure(self._module))
         except FedkinError as error:
             if not isinstance(error, InvalidUploadError):
                 self._module.state_dict()  # The hooks record the values, for a new adapter of this module.
@@ -153,8 +172,9 @@ class TorchAdapter(Generic[Module]):
         mean loss, and runs in evaluation mode without gradients. Optimizers, counters and extra states
         advance only by the uploaded pass. The next call starts from the last sync, not from the module.
         """
+        folds = list(folds) if isinstance(folds, Iterator) else folds
         while True:
-            with ignore_replacement():
+            with self._access_tensors(), ignore_replacement():
                 return self._fit_module(train, compute_loss, row_count, new_row_count, folds, key)
 
     def _fit_module(
@@ -180,12 +200,22 @@ class TorchAdapter(Generic[Module]):
             for name, array in unblended.items()
             if structure.names[self._keys[name]] in changed_names
         }
+        digests = self._compute_parameter_digests(structure)
+        is_modified = any(self._parameter_digests.get(name, each) != each for name, each in digests.items())
+        is_modified &= not self._has_private_model
+        frozen = FrozenTensors(structure, previous_state.frozen_digests)
+        buffers = previous_buffers = NonPersistentBuffers(module)
         previous_sequences = self._list_upload_sequences()
+
+        def has_uploaded() -> bool:
+            return bool(self._list_upload_sequences() - previous_sequences)
 
         def load_parameters(model: Model, parameters: Parameters, has_local_tensors: bool = True) -> None:
             tensors = convert_to_state_dict({name: parameters[name] for name in local if has_local_tensors})
             saved = dataclasses.replace(state, tensors=state.tensors | tensors, frozen_digests={})
             structure = ModuleStructure(module)
+            frozen.restore_values(structure, state.frozen_digests.keys() - saved.tensors.keys())
+            buffers.restore_values()
             plan = RestorePlan(structure, self._list_loaded_keys(structure), saved, has_uploaded=False)
             plan.accept_mismatches()
             parameters = {name: parameters[name] for name in shared} | unblended
@@ -196,6 +226,7 @@ class TorchAdapter(Generic[Module]):
             load_parameters(self.model, parameters, has_local_tensors=reset_optimizers is not None)
             (reset_optimizers or module.zero_grad)()
             with preserve_modes(module):
+                set_modes(self._program_modes)
                 train(module, row_indexes)
             structure = ModuleStructure(module)
             tensors = {name: structure.tensors[key] for name, key in structure.find_keys(list(local)).items()}
@@ -208,21 +239,31 @@ class TorchAdapter(Generic[Module]):
                 return compute_loss(module, row_indexes)
 
         dataset = Dataset(train_parameters, evaluate_parameters, row_count, new_row_count, folds)
-        start = shared if is_trained and not self._has_private_model else None
+        start = shared | local if (is_trained or is_modified) and not self._has_private_model else None
         call = FitCall(self._client.directory, dataset, start, local, key, self.model.version)
         try:
             with lock_fit_call(call):
                 model, saved = self._client.get_model_and_files(
-                    lambda model: read_saved_tensors(self._client.directory.path, model.get_upload_sequence())
+                    lambda model: read_saved_tensors(
+                        self._client.directory.path, model.get_upload_sequence()
+                    ),
+                    is_returned=False,
                 )
                 synced_state = merge_states(saved, state, changed_names)
-                if saved.is_from_fit and model.get_upload_sequence() > previous_model.get_upload_sequence():
+                sequence, previous_sequence = (
+                    model.get_upload_sequence(),
+                    previous_model.get_upload_sequence(),
+                )
+                if saved.is_from_fit and sequence > previous_sequence and not is_modified:
                     state, unblended = synced_state, _select_unblended(model.parameters) | changed_unblended
                 elif self._has_private_model:  # Only these are private. The program may have set the others.
                     synced = {name: synced_state.tensors[name] for name in local}
                     state = dataclasses.replace(state, tensors=state.tensors | synced)
-                blend = self._train_and_upload(call, model)
+                elif sequence < previous_sequence:  # After a restore.
+                    call.set_start(shared | local)
+                blend = self._train_and_upload(call, model, not is_modified, has_uploaded)
                 state = self._copy_local_state() if blend else synced_state
+                buffers = NonPersistentBuffers(module)
                 unblended = _select_unblended(
                     blend.parameters if blend else model.parameters | changed_unblended
                 )
@@ -231,31 +272,57 @@ class TorchAdapter(Generic[Module]):
                         result = call.select_model(blend or model)
                     finally:
                         reset_optimizers()
+                load_parameters(result, result.parameters)
+                names = previous_state.frozen_digests.keys() - state.tensors.keys()
+                frozen.verify_others(
+                    ModuleStructure(module), {name: previous_state.frozen_digests[name] for name in names}
+                )
+                self._client.complete_fit(call, result)
+                self._has_private_model = True
         except BaseException:
             state, unblended = previous_state, _select_unblended(shared)
+            buffers = buffers if has_uploaded() else previous_buffers
             load_parameters(previous_model, shared, has_local_tensors=False)
             self._set_model(previous_model, ModuleStructure(module))
             raise
-        else:
-            self._has_private_model = True
-            load_parameters(result, result.parameters)
         finally:
-            digests = compute_buffer_digests(ModuleStructure(module))
-            unsaved_names = set() if self._list_upload_sequences() - previous_sequences else changed_names
-            self._buffer_digests = {name: digests[name] for name in digests.keys() - unsaved_names}
+            buffer_digests = compute_buffer_digests(structure := ModuleStructure(module))
+            if has_uploaded():
+                self._parameter_digests, changed_names = self._compute_parameter_digests(structure), set()
+            self._buffer_digests = {
+                name: buffer_digests[name] for name in buffer_digests.keys() - changed_names
+            }
         return self.model
 
     def load_private_model(self) -> None:
         """Load the result of the last `fit`, if there is one, to predict with after a restart."""
-        if parameters := read_private_parameters(self._client.directory):
-            shared = {name: parameters.pop(name) for name in self._keys}
-            shared |= _select_unblended(self.model.parameters)
-            tensors = convert_to_state_dict(parameters)
+        if not (parameters := read_private_parameters(self._client.directory, self.model)):
+            return
+        shared = {name: parameters.pop(name) for name in self._keys}
+        shared |= _select_unblended(self.model.parameters)
+        tensors = convert_to_state_dict(parameters)
+        with self._access_tensors():
             structure, self._has_private_model = ModuleStructure(self._module), True
             keys = structure.find_keys(list(tensors))
             load_tensors(structure, {key: tensors[name] for name, key in keys.items()})
             self._set_model(dataclasses.replace(self.model, parameters=shared), structure)
             self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
+            digests = compute_buffer_digests(ModuleStructure(self._module))
+            self._buffer_digests |= {name: digests[name] for name in digests.keys() & tensors.keys()}
+
+    @contextmanager
+    def _access_tensors(self) -> Iterator[None]:
+        with leave_evaluation_mode(self._module) as self._program_modes:
+            yield
+
+    def _compute_parameter_digests(self, structure: ModuleStructure) -> dict[str, str]:
+        return {
+            structure.names[key]: compute_tensor_digest([tensor])
+            for key, tensor in structure.tensors.items()
+            if not structure.is_buffer(key)
+            and not torch.nn.parameter.is_lazy(tensor)
+            and (tensor.requires_grad or key in self._cloud_tensors)
+        }
 
     def _check_load_code(self, structure: ModuleStructure, keep_module: bool | None) -> None:
         """Raise for a program that may rely on the `load_state_dict` call in the syncs of release 0.4.0."""
@@ -329,18 +396,21 @@ class TorchAdapter(Generic[Module]):
     def _load_cloud_tensors(self, structure: ModuleStructure, keys: list[str]) -> None:
         load_tensors(structure, {key: self._cloud_tensors[key] for key in keys})
         if self._after_load:
-            self._after_load(self._module)
+            with preserve_modes(self._module):
+                set_modes(self._program_modes)
+                self._after_load(self._module)
 
-    def _train_and_upload(self, call: FitCall, model: Model) -> Model | None:
+    def _train_and_upload(
+        self, call: FitCall, model: Model, is_start_implicit: bool, has_uploaded: Callable[[], bool]
+    ) -> Model | None:
         """Return None if an earlier attempt was applied. A pass that never will be resets the optimizers."""
-        is_trained = False
         with record_optimizers(self._module) as reset_optimizers:
             try:
-                is_trained = call.prepare_upload(model) is not None
-                return self._upload_module(None, model.version, is_from_fit=True) if is_trained else None
-            except BaseException as error:
-                is_refused = isinstance(error, FedkinError) and not isinstance(error, OutcomeUnknownError)
-                if is_refused or not is_trained:
+                if call.prepare_upload(model, is_start_implicit) is None:
+                    return None
+                return self._upload_module(call.key, model.version, is_from_fit=True)
+            except BaseException:
+                if not has_uploaded():
                     reset_optimizers()
                 raise
 
@@ -357,6 +427,7 @@ class TorchAdapter(Generic[Module]):
                 stage_file,
                 key,
                 base_version,
+                is_returned=not is_from_fit,
             )
 
     def _load_synced_model(self, model: Model, structure: ModuleStructure) -> Model:
@@ -365,6 +436,7 @@ class TorchAdapter(Generic[Module]):
         self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
         self._recorder.log.clear()
         self._buffer_digests = compute_buffer_digests(structure)
+        self._parameter_digests = self._compute_parameter_digests(structure)
         return model
 
     def _read_shared_parameters(self, structure: ModuleStructure) -> Parameters:
@@ -380,6 +452,8 @@ class TorchAdapter(Generic[Module]):
 
     def _list_upload_sequences(self) -> set[int]:
         """Return the sequences of the recent uploads that are or may be applied."""
+        with suppress(FedkinError):  # The module must be restored even so.
+            self._client.reload_state()
         return {entry.sequence for entry in self._client.directory.state.uploads}
 
     def _copy_local_state(self) -> SavedTensors:

@@ -10,7 +10,11 @@ from fedkin.client.pytorch.structure import ModuleStructure, mark_internal_read,
 from fedkin.protocol.errors import ConfigurationError
 
 _LIBRARY_NAMES = ("torch", "torchvision", "opacus", "peft", "transformers")
-"""Their load code only renames keys and converts old checkpoints."""
+"""Their load code only renames keys and converts old checkpoints, and their modes change no tensor."""
+
+
+def is_library_code(function: object) -> bool:
+    return str(getattr(function, "__module__", "")).partition(".")[0] in _LIBRARY_NAMES
 
 
 def load_tensors(structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]) -> None:
@@ -52,7 +56,7 @@ def list_load_code(structure: ModuleStructure, probes_extra_states: bool) -> Ite
         for function in functions:
             for wrapper_attribute in ("hook", "func"):
                 function = getattr(function, wrapper_attribute, function)
-            if str(getattr(function, "__module__", "")).partition(".")[0] not in _LIBRARY_NAMES:
+            if not is_library_code(function):
                 yield getattr(function, "__qualname__", type(function).__name__)
         has_setter = type(layer).set_extra_state is not torch.nn.Module.set_extra_state
         if has_setter and list(layer.parameters()) and (not probes_extra_states or _may_derive_values(layer)):

@@ -1,6 +1,5 @@
 """The squared distance of a module from its cloud model, with a gradient that every optimizer can use."""
 
-import functools
 from typing import Any, NamedTuple
 
 import torch
@@ -51,7 +50,6 @@ def _defer_gradient(parameter: torch.nn.Parameter, cloud_tensor: torch.Tensor, w
 
     The term depends on no sample, so it is added afterwards, when Opacus calls the optimizer that it wraps.
     """
-    _register_step_hook()
 
     def record_gradient(gradient: torch.Tensor) -> None:
         _deferred_gradients[parameter] = _DeferredGradient(gradient, cloud_tensor, weight)
@@ -62,13 +60,8 @@ def _defer_gradient(parameter: torch.nn.Parameter, cloud_tensor: torch.Tensor, w
     return detached_copy
 
 
-@functools.cache
-def _register_step_hook() -> None:
-    register_optimizer_step_pre_hook(_add_deferred_gradients)
-
-
 def _add_deferred_gradients(optimizer: torch.optim.Optimizer, arguments: Any, options: Any) -> None:
-    for group in optimizer.param_groups:
+    for group in optimizer.param_groups if _deferred_gradients else ():
         for parameter in group["params"]:
             deferred = _deferred_gradients.pop(parameter, None)
             if deferred is None or parameter.grad is None:
@@ -78,3 +71,7 @@ def _add_deferred_gradients(optimizer: torch.optim.Optimizer, arguments: Any, op
             else:
                 # Ghost clipping weights its backward pass with factors that depend on the private samples.
                 parameter.grad += deferred.weight * (parameter.detach() - deferred.cloud_tensor)
+
+
+# At the import, since every `step()` of any thread iterates over the global hooks.
+register_optimizer_step_pre_hook(_add_deferred_gradients)

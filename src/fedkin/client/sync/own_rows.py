@@ -106,6 +106,18 @@ class OwnRows:
             await self._directory.run_write(update_files)
         return dataclasses.replace(model, replaced_tensors=model.replaced_tensors or blend)
 
+    async def restore_version_rows(self, model: Model) -> Model:
+        """Like `restore_rows`, for any version. Only those of the latest upload have own rows."""
+        blend = {name: array.copy() for name, array in model.parameters.items()}
+
+        def replace_rows() -> None:
+            self._file.commit(self._directory.state.acknowledged_sequence)
+            self._replace_rows(model)
+
+        if model.lineage and not model.replacement and _select_embeddings(blend):
+            await self._directory.run_write(replace_rows)
+        return dataclasses.replace(model, replaced_tensors=model.replaced_tensors or blend)
+
     def _replace_rows(self, model: Model) -> None:
         stored = _read_tensors(self._file.path, f"{FORMAT_VERSION} {model.lineage[0].digest}")
         # Format 1 has the rows themselves.

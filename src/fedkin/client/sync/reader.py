@@ -172,6 +172,11 @@ class ClusterReader:
             self.base_file.save_model(received.body)
         return model
 
+    async def set_returned_version(self, version: int) -> None:
+        """Record that the caller gets a model that was saved without `is_returned`."""
+        await self.directory.update(base_version=max(version, self.directory.state.base_version or 0))
+        self._returned_version = version
+
     async def _verify_federation(self, timeout_s: float | None) -> dict[str, object]:
         """Return the changes of the state. Another federation has another token, which starts this check."""
         state = self.directory.state

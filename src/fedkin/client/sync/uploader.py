@@ -47,6 +47,8 @@ class Uploader:
     def __init__(self, reader: ClusterReader, own_rows: OwnRows) -> None:
         self._reader, self._own_rows = reader, own_rows
         self._directory = reader.directory
+        self._is_returned = True
+        """Whether the model of the current `submit_upload` goes to the program."""
 
     async def submit_upload(
         self,
@@ -55,8 +57,10 @@ class Uploader:
         stage_files: StageCallback | None,
         key: UploadKey | None,
         base_version: int | None,
+        is_returned: bool = True,
     ) -> UploadResult:
         """Retry the upload of `key` or the undelivered one of `parameters`, or else start a new one."""
+        self._is_returned = is_returned
         try:
             return await self._deliver_parameters(parameters, returns_model, stage_files, key, base_version)
         except ModelPendingError:
@@ -292,7 +296,7 @@ class Uploader:
             )
         # Another copy of this client may have uploaded a higher sequence.
         changes = self._list_changes(entry, receipt, received.model.get_upload_sequence())
-        model = await self._reader.save_model(received, True, **changes)
+        model = await self._reader.save_model(received, self._is_returned, **changes)
         return receipt, dataclasses.replace(model, receipt=receipt)
 
     def _list_changes(self, entry: UploadEntry, receipt: Receipt, sequence: int) -> dict[str, object]:

@@ -67,7 +67,9 @@ def check_version_digest(directory: StateDirectory, version: int, digest: str, e
 
 def check_status(directory: StateDirectory, status: ClientStatus) -> None:
     state = directory.state
-    if status.version < (state.version or 0) or status.highest_sequence < state.acknowledged_sequence:
+    # After a restore, the retry of a lost upload leaves `highest_sequence` below those of the later ones.
+    highest_sequence = max(status.highest_sequence, status.sequence_floor)
+    if status.version < (state.version or 0) or highest_sequence < state.acknowledged_sequence:
         raise _create_foreign_state_error(
             directory,
             f"it has version {state.version} and sequence {state.acknowledged_sequence}, but the cluster "

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedkin.client.parameters import convert_to_arrays
-from fedkin.client.validation.tensors import check_shapes, copy_parameters, is_finite
+from fedkin.client.validation.tensors import cast_parameters, copy_parameters, is_finite
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
 
@@ -66,12 +66,10 @@ class Dataset:
 
     def run_passes(self, parameters: Parameters, rows: RowIndexes, pass_count: int = 1) -> Parameters:
         """Return `parameters`, in the same dtypes, after `pass_count` passes or the first that diverges."""
-        shapes = {name: array.shape for name, array in parameters.items()}
         for _ in range(pass_count):
             self.pass_count += 1
             trained = convert_to_arrays(self._run_callback(self.train, parameters, rows))
-            check_shapes("the result of train", trained, shapes)
-            parameters = {name: trained[name].astype(array.dtype) for name, array in parameters.items()}
+            parameters = cast_parameters("the result of train", trained, parameters)
             if not is_finite(parameters):
                 break
         return parameters

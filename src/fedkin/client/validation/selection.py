@@ -19,7 +19,7 @@ from fedkin.protocol.schema import Parameters
 Source: TypeAlias = Literal[
     "cloud", "fine_tuned", "imported", "local", "anchored", "adapted", "smoothed", "pending"
 ]
-"""`pending` is never chosen. It has the trained local parameters of an incomplete call."""
+"""`pending` is never chosen. It is the result of the pass that an incomplete call has uploaded."""
 
 
 class Tracker(NamedTuple):

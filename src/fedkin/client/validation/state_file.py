@@ -20,8 +20,14 @@ class Header(msgspec.Struct):
     """While a call is incomplete: the sequence of the client's latest upload before that call's."""
     parameter_digest: str | None = None
     """Of the parameters that the last call has trained for its upload."""
+    key_digest: str | None = None
+    """Of the last call's key, which its upload has too. Releases up to 0.5.0 sent the upload without it."""
+    start_digest: str | None = None
+    """Of the parameters that the last call was given, or else of the cloud model. None up to 0.5.0."""
     key_digests: list[str] = []
-    """Of the last complete calls that had a key."""
+    """Of the last calls with a key that are complete, or that another call has followed after its upload."""
+    cloud_sequence: int = 0
+    """Of the upload behind the model `cloud`."""
     rollback_version: int = 0
     """Of the last rollback before the models were trained."""
     tensors: list[TensorSpec] = []

@@ -14,7 +14,26 @@ def is_finite(parameters: Parameters) -> bool:
     return all(np.isfinite(array).all() for array in parameters.values())
 
 
-def check_shapes(label: str, parameters: Parameters, expected: dict[str, tuple[int, ...]]) -> None:
+def cast_parameters(label: str, parameters: Parameters, template: Parameters) -> Parameters:
+    """Return a copy in the dtypes of `template`. Floats are rounded, but no other value may change."""
+    _check_shapes(label, parameters, {name: array.shape for name, array in template.items()})
+    result = {}
+    for name, target in template.items():
+        array = parameters[name]
+        is_valid = array.dtype.kind not in "cSUMm"
+        if is_valid:
+            with np.errstate(invalid="ignore"):
+                result[name] = array.astype(target.dtype)
+            is_valid = target.dtype.kind not in "biu" or np.array_equal(result[name], array)
+        if not is_valid:
+            raise InvalidUploadError(
+                f"tensor {name!r} of {label} has {array.dtype} values that its dtype {target.dtype} cannot "
+                "represent. Give a trained tensor initial values of a float dtype"
+            )
+    return result
+
+
+def _check_shapes(label: str, parameters: Parameters, expected: dict[str, tuple[int, ...]]) -> None:
     shapes = {name: array.shape for name, array in parameters.items()}
     if shapes != expected:
         name = next(name for name in expected | shapes if shapes.get(name) != expected.get(name))
