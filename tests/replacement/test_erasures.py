@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from fedkin import Client, ConflictError, ExpiredError
+from fedkin import Client, ConflictError, ExpiredError, ModelReplacedError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.replacement.fleet import Fleet
@@ -50,7 +50,7 @@ def test_erasure_reaches_a_copied_model_for_good(cluster, name, tmp_path):
         assert_erased(cluster, name)
     with Client(credentials, tmp_path / "state") as client:
         assert not client.get_model().parameters["w"].any()
-        assert client.sync(fleet.train(fleet.models[0])).lineage[0].client_id == "new"
+        assert client.sync(fleet.train(client.get_model())).lineage[0].client_id == "new"
 
 
 def test_finalization_and_a_restore_complete_an_erasure_of_level_1(tmp_path):
@@ -69,3 +69,13 @@ def test_finalization_and_a_restore_complete_an_erasure_of_level_1(tmp_path):
         restore_backup(cluster, "chain", tmp_path / "backup")
         assert_erased(cluster, "chain")
         assert cluster.admin.find_client("chain", "new").token_hash
+
+
+def test_readmitted_client_cannot_upload_its_erased_model_again(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    fleet.run_rounds(2)
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    with Client(cluster.admin.rotate_client(name, "store-0"), fleet.clients[0].directory.path) as client:
+        with pytest.raises(ModelReplacedError, match="erasure"):
+            client.sync(fleet.train(fleet.models[0]))
+        assert client.sync(fleet.train(client.get_model())).lineage

@@ -136,6 +136,11 @@ class ClientQueries(CredentialFields):
     def first_unerased_version(self) -> int:
         return self.erasure_base_version or (self.base_version if self.erased_sequence else 0)
 
+    @property
+    def first_valid_version(self) -> int:
+        """A rollback or an erasure has replaced the earlier ones, so training from them is refused."""
+        return max(0 if self.is_fenced else self.min_base_version, self.first_unerased_version)
+
     def is_version_erased(self, version: int) -> bool:
         return version < self.first_unerased_version
 
@@ -143,7 +148,7 @@ class ClientQueries(CredentialFields):
         return token_hash[:_TOKEN_PREFIX_LENGTH] in self.retired_token_prefixes
 
     def get_status(self) -> ClientStatus:
-        sequence, rollback_version = self.highest_sequence, 0 if self.is_fenced else self.min_base_version
+        sequence, rollback_version = self.highest_sequence, self.first_valid_version
         # A restore loses the reads after its backup.
         mark, rollback_versions = self.restore_mark, [each.version for each in self.replacements[-1:]]
         is_restored = rollback_versions != [rollback_version] or bool(

@@ -16,6 +16,7 @@ from fedkin.ledger.records import ModelReadRecord
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import (
+    FedkinError,
     InvalidUploadError,
     ModelReplacedError,
     OutcomeUnknownError,
@@ -35,6 +36,11 @@ async def check_base_version(
 ) -> Caller:
     """Return `caller` with the base version for the upload's record. A retry of a saved upload passes."""
     runtime, client = get_client(context, caller)
+    # Version 0 holds nothing of the client. A readmission has a new token, so this node knows the erasure.
+    trained_version = min_version if stated_version is None else stated_version
+    is_erased = trained_version and client.is_version_erased(trained_version)
+    if is_erased and not contains_sequence(client.used_sequences, sequence):
+        raise _create_refusal(runtime.federation, client, sequence, stated_version, "an erasure")
     if not client.min_base_version and not stated_version:
         return caller
     if _get_base_version(client, stated_version, min_version) < client.min_base_version:
@@ -49,14 +55,7 @@ async def check_base_version(
     base_version = _get_base_version(client, stated_version, min_version)
     if not contains_sequence(client.used_sequences, sequence):
         if base_version < client.min_base_version and not client.is_fenced:
-            # A client that repeats a finally refused upload does not know that code, and would repeat it
-            # before every read. Every client drops an invalid upload.
-            key = runtime.federation.federation_id, client.index, sequence
-            is_repeated = stated_version is None and next(_get_refusal_counter(key))
-            raise (InvalidUploadError if is_repeated else ModelReplacedError)(
-                f"a rollback has replaced the models of client {client.client_id!r} before version "
-                f"{client.min_base_version}, so upload {sequence} is refused: train from the current model"
-            )
+            raise _create_refusal(runtime.federation, client, sequence, stated_version, "a rollback")
         if client.is_fenced or _is_held(runtime.federation, client, context.state.cluster.clock_s):
             raise OverloadedError(f"federation {caller.federation!r} is being rolled back")
     return replace(caller, base_version=base_version)
@@ -75,6 +74,19 @@ async def record_model_read(context: NodeContext, caller: Caller, client: Client
         raise UnavailableError(str(error)) from error
     if outcome.verdict is Verdict.NOT_ACTIVE:
         raise UnavailableError(outcome.verdict.value)
+
+
+def _create_refusal(
+    federation: Federation, client: Client, sequence: int, stated_version: int | None, cause: str
+) -> FedkinError:
+    """A client that repeats a finally refused upload does not know `model_replaced`, and would repeat it
+    before every read. Every client drops an invalid upload."""
+    key = federation.federation_id, client.index, sequence
+    is_repeated = stated_version is None and next(_get_refusal_counter(key))
+    return (InvalidUploadError if is_repeated else ModelReplacedError)(
+        f"{cause} has replaced the models of client {client.client_id!r} before version "
+        f"{client.first_valid_version}, so upload {sequence} is refused: train from the current model"
+    )
 
 
 @functools.lru_cache(maxsize=2**16)
