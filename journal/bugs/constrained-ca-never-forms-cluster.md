@@ -9,4 +9,6 @@
 **Fix.** `init`, `renew`, `move` and `resize` first run a handshake in memory with a trial certificate for all names. So OpenSSL judges constraints, key usage and expiry, and the refusal
 lists the names.
 
+**Wrong guess.** The first version also refused a CA that is not valid yet, which only shows that the workstation's clock is behind.
+
 **Tests.** `tests/cluster/test_own_authority.py`.

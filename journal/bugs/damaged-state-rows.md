@@ -10,7 +10,7 @@
 
 **Rejected.** Rewriting only the damaged row: its key or the index may be what is damaged.
 
-**Limits.** A page that SQLite cannot parse still stops the node, which then keeps its file unless the others serve. Damage that no scrub has reached before a restart needs a peer.
+**Limits.** For a page that SQLite cannot parse, the scrub only warns, since a read error on all nodes looks the same. A write or an export that meets it still stops the node, which then keeps its file unless the others serve. Damage that no scrub has reached before a restart needs a peer.
 
 **Cost.** The repair is one transaction of the state's size. The scrub's reads were not measured.
 

@@ -6,6 +6,8 @@ import sqlite3
 import pytest
 
 from fedkin.ledger.database.damage import DamagedDatabaseError
+from fedkin.protocol.errors import ConfigurationError
+from fedkin.server.maintenance.history import verify_history
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.ledger.stored_history import count_models, flip_bit
@@ -61,6 +63,16 @@ async def test_damaged_index_reaches_no_snapshot_and_is_repaired(tmp_path):
     list(replica.database.iterate_state_checks())
     assert await replica.write_checkpoint()
     assert open_replica(path).state == original.state
+
+
+async def test_damaged_page_blocks_a_shrink_and_stops_no_node(tmp_path):
+    (await create_replica(path := tmp_path / "ledger", 3)).database.close()
+    ((page,),) = run_statement(path, "SELECT rootpage FROM sqlite_master WHERE name = 'clients'")
+    replica = open_replica(path)
+    flip_bit(path, (page - 1) * 4096, 7)  # In the page's type.
+    with pytest.raises(ConfigurationError, match="cannot read ledger"):
+        await verify_history(replica)
+    assert not replica.database.damage
 
 
 async def test_snapshot_without_a_client_is_refused(tmp_path):

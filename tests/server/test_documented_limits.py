@@ -2,12 +2,14 @@
 
 import contextlib
 import select
+import time
 
 import pytest
 
 from fedkin.client import transfer
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
+from tests.cluster.test_cluster_commands import run_command
 from tests.http.raw_client import RawClient, create_body
 from tests.http.test_closed_gaps import BODY, send_request, send_uploads
 from tests.http.test_overload import FULL_QUEUE_STATEMENTS
@@ -126,3 +128,20 @@ def test_status_after_a_restore_and_an_old_retry_covers_the_lost_sequences(tmp_p
         twin_status = twin.send("GET").json
         assert twin_status["highest_sequence"] == 1 and twin_status["sequence_floor"] >= 3
         assert client.send("GET").json[field] >= 3
+
+
+def test_status_has_the_age_of_the_last_complete_scrub_also_after_a_restart():
+    with LocalCluster(1) as cluster:
+
+        def get_age_s():
+            return cluster.admin.get_cluster_status().nodes[0].scrub_age_s
+
+        sync_model(enroll_client(cluster), 1)
+        wait_until(lambda: get_age_s() is not None, "a pass ends")
+        cluster.stop_node(0)
+        (cluster.get_data_directory(0) / "scrub-end.1").write_text(str(int(time.time()) - 7200))
+        path = cluster.directory / "node-0/node.toml"
+        path.write_text(f"scrub_bytes_per_s = 1\n{path.read_text()}")
+        cluster.start_node(0)
+        assert get_age_s() >= 7200
+        assert "over its fragments within 2." in run_command("status", "--admin-file", cluster.admin_path)

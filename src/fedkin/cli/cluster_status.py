@@ -126,6 +126,7 @@ def _print_status(status: ClusterStatus) -> None:
             click.echo(f"Purge pending: node {node.index} may still hold erased or deleted data.")
         elif node.purge_state == "failing":
             click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
+    _print_scrub_status(status)
     _print_upgrade_status(status)
     _print_archive_status(status.archive)
     for name in status.fenced_federations:
@@ -149,6 +150,16 @@ def _print_status(status: ClusterStatus) -> None:
         click.echo(
             f"HANDED OVER: {name} may be served nowhere. Repeat 'fedkin federation move', or --cancel it."
         )
+
+
+def _print_scrub_status(status: ClusterStatus) -> None:
+    """A corrupt fragment counts as healthy until it is read."""
+    ages_s = {node.index: node.scrub_age_s for node in status.nodes if node.state != "unreachable"}
+    if indexes := [str(index) for index, age_s in ages_s.items() if age_s is None]:
+        click.echo(f"Scrub: no complete pass over the fragments is known of the nodes {', '.join(indexes)}.")
+    elif ages_s:
+        age_s = max(age_s or 0.0 for age_s in ages_s.values())
+        click.echo(f"Scrub: every node has ended a pass over its fragments within {age_s / 3600:.1f} hours.")
 
 
 def _print_upgrade_status(status: ClusterStatus) -> None:

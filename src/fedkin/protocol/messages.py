@@ -196,6 +196,8 @@ class NodeStatus(Struct, frozen=True):
     """As the node reported it last. It is empty until the node has served from its current disk."""
     max_level: int = 0
     """The highest level at which that release runs."""
+    scrub_age_s: float | None = None
+    """The time since the node has ended a pass over all its fragments, if it has."""
 
 
 class ZoneStatus(Struct, frozen=True):

@@ -57,7 +57,7 @@ from fedkin.server.maintenance.history import maintain_history, scrub_history
 from fedkin.server.maintenance.ledger_tasks import report_progress, write_checkpoints
 from fedkin.server.maintenance.old_inputs import release_old_inputs
 from fedkin.server.maintenance.purge import SNAPSHOT_DIRECTORY_NAME, Purge
-from fedkin.server.maintenance.scrubbing import recover_fragments, scrub_repeatedly
+from fedkin.server.maintenance.scrubbing import FragmentScrubber, recover_fragments
 from fedkin.server.maintenance.trimming import LogTrimmer, read_trim_bound
 from fedkin.server.maintenance.verification import verify_uploads
 from fedkin.server.operations.admin import AdminService
@@ -152,6 +152,7 @@ class Node:
         self._purge = Purge(
             context, is_copy=self._membership.was_copied, evict_caches=self.stand_ins.evict_caches
         )
+        self._scrubber = FragmentScrubber(fragments, config)
         self._trimmer = LogTrimmer(context)
         self.stale_reads = StaleReadTracker(context)
         self.archive = ArchiveService(context, self._replica_check)
@@ -328,7 +329,7 @@ class Node:
     def _start_disk_maintenance(self, tasks: asyncio.TaskGroup) -> None:
         context = self.context
         tasks.create_task(collect_fragments(context, self._purge, lambda: self._old_segments.is_present))
-        tasks.create_task(scrub_repeatedly(context.fragments, self.config))
+        tasks.create_task(self._scrubber.run())
         tasks.create_task(scrub_history(context.replica, self.config.scrub_bytes_per_s))
         tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
 
@@ -446,6 +447,7 @@ class Node:
             may_have_missed_entries=context.is_serving and context.may_have_missed_entries,
             purged_count=self._purge.purged_count,
             has_purge_failed=self._purge.has_failed,
+            scrub_age_s=self._scrubber.get_age_s(),
             archive_id=self.archive.archiver.archive_id if self.archive.archiver else None,
             archive_error=self.archive.error,
             backup_error=self.archive.backup_error,
@@ -484,6 +486,7 @@ class Node:
             zone,
             report.release,
             report.max_level,
+            scrub_age_s=status.scrub_age_s,
         )
 
     def _handle_fatal_error(self, error: BaseException) -> None:

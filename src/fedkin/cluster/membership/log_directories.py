@@ -28,6 +28,7 @@ _ERASURE_FILE_NAME = "erasing.1"
 """Exists during an erasure. It is empty, so it needs no space."""
 _REMOVAL_FILE_NAME = "removed.1"
 """Holds the `Member.first_generation` of the removed machine. Each 1 is a format version."""
+_DATA_PREFIXES = ("ledger", "segments", "fragments")
 _ERASED_NAME = re.compile(
     r"etcd(-\d+)?|ledger(\.sqlite(-\w+)*|-history)|segments|fragments|snapshots|damaged"
     r"|(trim-bound|scrub-(position|end)|purged-(count|segments))\.\d+|upload-quota\.json"
@@ -62,11 +63,12 @@ def prepare_data_directory(config: NodeConfig) -> None:
     if (config.data_path / _ERASURE_FILE_NAME).exists():
         _complete_erasure(config, read_first_generation(config))
     if (path := config.data_path / _REMOVAL_FILE_NAME).exists():
-        if _list_erased_paths(config):
+        if any(each.name.startswith(_DATA_PREFIXES) for each in _list_erased_paths(config)):
             raise ConfigurationError(
                 f"data_directory {config.data_path} has both data and {path.name}, the marker of a removed "
                 "node. If the data is a restored copy, delete the marker. Otherwise empty the directory"
             )
+        _complete_erasure(config, 0)  # A thread may have written a file while the node exited.
         if path.read_bytes() == b"%d" % config.member.first_generation:
             raise ConfigurationError(
                 f"a resize has removed node {config.node_index} and erased its data: disable its service. "

@@ -113,6 +113,7 @@ class PeerStatus(msgspec.Struct, frozen=True, array_like=True):
     """Whether its data loop is much later than those of the others. See `LagDetector`."""
     is_target_repaired: bool = False
     """`is_repaired` in the layout of a resize's target."""
+    scrub_age_s: float | None = None
 
 
 class Ping(msgspec.Struct, frozen=True):

@@ -27,6 +27,8 @@ NODE_VALIDITY = timedelta(days=820)
 EXPIRY_INTERVAL = timedelta(days=7)
 """Between the expiry times of two nodes, so that a forgotten renewal takes out one node before a quorum."""
 _CLOCK_SKEW_MARGIN = timedelta(days=2)
+_NOT_YET_VALID_CODE = 9
+"""OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID."""
 
 ContextT = TypeVar("ContextT")
 _PrivateKey = ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
@@ -109,6 +111,8 @@ def verify_issuance(authority: KeyPair, host_names: Sequence[str]) -> None:
             with contextlib.suppress(ssl.SSLWantReadError):
                 end.do_handshake()
     except ssl.SSLCertVerificationError as error:
+        if error.verify_code == _NOT_YET_VALID_CODE:  # This machine's clock may be behind the nodes'.
+            return
         raise ConfigurationError(
             f"the CA cannot issue a valid server and client certificate for {', '.join(host_names)}: "
             f"{error.verify_message}. Check the name constraints, key usage and expiry of its chain"

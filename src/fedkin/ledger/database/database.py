@@ -196,13 +196,15 @@ class Database:
             )
 
     def iterate_state_checks(self) -> Iterator[int]:
-        """Verify the stored state in steps, and yield the bytes of each. It may set `has_damaged_rows`."""
+        """Verify the stored state in steps, and yield the bytes of each. It may set `has_damaged_rows`.
+
+        Raises `sqlite3.DatabaseError` for a page. That may be a passing read error, which must stop no node.
+        """
         try:
             with closing(self._open_connection()) as reader:
                 yield from scrub.iterate_checks(reader)
-        except sqlite3.DatabaseError as error:
-            if is_damage(error):
-                self._request_rewrite(error)
+        except InvalidRowError as error:
+            self._request_rewrite(error)
 
     def report_unreadable_file(self, cause: str) -> None:
         """Raise `SuspectedDamageError`, after which the next start replaces the ledger if the peers serve."""

@@ -15,7 +15,7 @@ from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.history.store import HistoryStore
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.replica import HistoryIncompleteError, Replica
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.errors import ConfigurationError, UnavailableError
 from fedkin.server.state.context import NodeContext
 
 _POLL_INTERVAL_S = 1.0
@@ -28,7 +28,6 @@ _MAX_WORK_PAUSE_S = 0.1
 """Between two steps. A long step has paused by itself."""
 _GOLDEN_RATIO = 1.618
 _SCRUB_INTERVAL_S = 5.0
-_MIN_STATE_COST_BYTES = 256 * 2**10
 _MIN_SCRUB_COST_BYTES = 2 * 2**20
 """It bounds the CPU time for the small pieces of many federations."""
 
@@ -97,8 +96,11 @@ async def scrub_history(replica: Replica, bytes_per_s: float) -> None:
 
 
 async def verify_history(replica: Replica) -> None:
-    """Read every file once, at full speed. A damaged one is repaired afterwards."""
-    await _verify_state(replica, math.inf)
+    """Read every file once, at full speed. Raises `ConfigurationError` for damage without a repair."""
+    try:
+        await _verify_state(replica, math.inf)
+    except sqlite3.DatabaseError as error:
+        raise ConfigurationError(f"it cannot read ledger.sqlite ({error}): restart it") from error
     await _verify_journal(replica)
     await _verify_pieces(replica.database.history.store, math.inf)
 
@@ -106,14 +108,17 @@ async def verify_history(replica: Replica) -> None:
 async def _scrub_state(replica: Replica, bytes_per_s: float) -> None:
     while True:
         await asyncio.sleep(_SCRUB_INTERVAL_S)
-        await _verify_state(replica, bytes_per_s)
+        try:
+            await _verify_state(replica, bytes_per_s)
+        except sqlite3.DatabaseError as error:
+            _logger.warning("ledger_unreadable", cause=str(error), hint="if it repeats, restart this node")
 
 
 async def _verify_state(replica: Replica, bytes_per_s: float) -> None:
     """The next checkpoint rewrites damaged rows from memory, which a restart could not."""
     steps = replica.database.iterate_state_checks()
     while (size_bytes := await asyncio.to_thread(next, steps, None)) is not None:
-        await asyncio.sleep(max(size_bytes, _MIN_STATE_COST_BYTES) / bytes_per_s)
+        await asyncio.sleep(max(size_bytes, _MIN_SCRUB_COST_BYTES) / bytes_per_s)
 
 
 async def _scrub_journal(replica: Replica, bytes_per_s: float) -> None:

@@ -89,6 +89,10 @@ def _get_progress(context: NodeContext, index: int) -> NodeProgress:
         return NodeProgress(index, "unreachable")
     if not (status.is_serving and status.is_target_voting):
         return NodeProgress(index, "joining", error=status.resize_error)
+    if status.is_disk_full or status.is_store_stalled:
+        return NodeProgress(
+            index, "waiting", error="its disk is full or stalled: repair it, or stop the node"
+        )
     if index in list_converted_nodes(cluster):
         return NodeProgress(index, "converted")
     if resize.step != "converting":
