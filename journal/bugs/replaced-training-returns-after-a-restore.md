@@ -6,8 +6,8 @@
 
 **Cause.** A restore raises the versions, but refuses no training. That is right after damage, when the clients hold the only copy of their training, and wrong after a bad release. The command only printed advice.
 
-**Fix.** The node refuses the first `resume` of a federation that has replaced another until it has `--keep-training` or `--discard-training`. The second is a logged rollback of all clients to the present round, which needs no backfill. Nothing is asked if the answer changes nothing, because rollbacks already refuse every client.
+**Fix.** The node refuses the first `resume` of a federation that has replaced another until it has `--keep-training` or `--discard-training`. The second is a logged rollback of all clients to the present round, which needs no backfill. The first attempt inferred a replacement from the reused name, and so also asked after the deletion of a trial copy. Nothing is asked if the answer changes nothing, because rollbacks already refuse every client.
 
-**Cost.** Scripts with `restore --replace` need one more option. The ledger knows only that the name was reused, so a restore after the deletion of an earlier copy asks too, unless it has `--undelete`.
+**Cost.** Scripts with `restore --replace` need one more option. A node of 0.5.0 does not record a replacement, so a restore through one asks nothing.
 
 **Test.** `test_replacement_needs_a_statement_that_covers_later_clients`.

@@ -1,12 +1,14 @@
 """A rollback gives what a read at its point returned, or refuses, or reports an inexact copy."""
 
+import json
 import sys
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from fedkin import Client, ConflictError, ExpiredError, ModelReplacedError
+from fedkin import Client, ConflictError, ExpiredError, ModelReplacedError, UnavailableError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -49,6 +51,25 @@ def test_time_is_refused_where_the_clocks_disagree(skews_s, tmp_path):
             fleet.roll_back(to=time_s)
         fleet.roll_back(to_round=round_id)
         assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def test_time_is_refused_if_a_slow_node_has_dated_all_uploads():
+    script = "import sys, time; get_time = time.time\n"
+    script += "if any('node-1' in each for each in sys.argv): time.time = lambda: get_time() - 300\n"
+    with LocalCluster(
+        3, node_command=[sys.executable, "-c", f"{script}import fedkin.cli as c; c.main()"]
+    ) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        enrolled = RawClient.enroll(cluster, "chain", "store")
+        client, times_s = RawClient(cluster, enrolled.token, enrolled.prefix, 1), []
+        for sequence in (1, 2):
+            assert client.send("PUT", f"/uploads/{sequence}", create_body(sequence, size=4)).status == 200
+            times_s.append(get_separated_time())
+        body = json.dumps({"time_s": times_s[0]}).encode()
+        response = RawClient(cluster, cluster.admin_token).send(
+            "POST", "/v1/federations/chain/rollback-plan", body
+        )
+        response.assert_error(409, "conflict", "clocks differed")
 
 
 @pytest.mark.parametrize("has_later_upload", [False, True])
@@ -129,6 +150,15 @@ def test_source_with_the_initial_parameters_is_refused_before_the_enrollment(clu
     with pytest.raises(ConflictError, match="no model yet"):
         cluster.admin.enroll_clients(name, ["new"], like="store-0")
     assert not cluster.admin.find_client(name, "new")
+
+
+def test_error_after_an_enrollment_has_the_credentials(cluster, name, monkeypatch):
+    Fleet(cluster, name, 1).run_rounds(1)
+    monkeypatch.setattr(cluster.admin, "set_first_model", Mock(side_effect=UnavailableError("no quorum")))
+    with pytest.raises(UnavailableError) as caught:
+        cluster.admin.enroll_clients(name, ["new"], like="store-0")
+    with Client(*caught.value.credentials, cluster.directory / name) as client:
+        assert client.get_model().version == 0
 
 
 def test_copied_models_release_their_old_inputs_at_the_storage_limit(cluster, name):

@@ -137,16 +137,25 @@ class Reference:
         for client_id in self.clients:
             self.read_model(client_id)
 
+    def move_federation(self, destination):
+        run_command(self.cluster, "federation", "move", NAME, "--to", destination.admin_path)
+        self.cluster, self.admin = destination, destination.admin
+
 
 @pytest.mark.parametrize("seed", [0, 1, 2])
 def test_rollbacks_agree_with_the_reference_model(seed, tmp_path):
     settings = {"client_rate_per_s": 10_000}
-    with create_skewed_cluster(tmp_path / "skew", node_settings=settings) as cluster:
+    with (
+        create_skewed_cluster(tmp_path / "skew", node_settings=settings) as cluster,
+        create_skewed_cluster(tmp_path / "skew", node_settings=settings) as destination,
+    ):
         reference = Reference(cluster, tmp_path, seed)
         for step_index in range(STEP_COUNT):
             reference.run_step()
             if step_index == STEP_COUNT // 3:
                 reference.restore_federation()
+            elif step_index == 2 * STEP_COUNT // 3:
+                reference.move_federation(destination)
         for client in reference.clients.values():
             client.close()
-        assert reference.rollback_count > 16 and reference.exact_count > 20
+        assert reference.rollback_count > 32 and reference.exact_count > 20

@@ -156,6 +156,8 @@ class FederationRecord(_Record, frozen=True):
     """If set, the chunks start with `tensors` in MessagePack, which can exceed the size of a record."""
     shape_list_bytes: int = 0
     """If set, the earlier shapes of an imported federation follow them."""
+    is_replacement: bool = False
+    """Whether its entry deletes a federation of that name."""
 
 
 class ExtensionRecord(_Record, frozen=True):

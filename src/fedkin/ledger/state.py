@@ -193,6 +193,8 @@ class Lifecycle(msgspec.Struct, array_like=True):
     """The last one."""
     copied_model_count: int = 0
     rollback_log: list[LoggedRollback] = []
+    is_replacement: bool = False
+    """Whether its import replaced a federation. No rule may read it, since release 0.5.0 drops it."""
 
     @property
     def pending_rollback(self) -> RollbackJob | None:

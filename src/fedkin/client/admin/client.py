@@ -24,6 +24,7 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
+    FedkinError,
     InvalidRequestError,
     NotFoundError,
 )
@@ -157,15 +158,21 @@ class AdminClient(TokenApi, ReplacementApi):
     ) -> list[Credentials]:
         """Enroll new clients and return their credentials. Only the tokens' hashes leave this process.
 
-        With `like`, they get the current model of that client, and by default its partition.
+        With `like`, they get the current model of that client, and by default its partition. An error after
+        their enrollment has the attribute `credentials`.
         """
         if like is not None:
             partition = self.check_first_model_source(federation, like, partition)
         credentials = [self.generate_credentials(federation, client_id) for client_id in client_ids]
         self.register_credentials(federation, credentials, partition=partition or "")
-        if like is not None:
+        try:
             for item in credentials:
-                self.set_first_model(federation, item.client_id, like=like)
+                if like is not None:
+                    self.set_first_model(federation, item.client_id, like=like)
+        except FedkinError as error:
+            vars(error)["credentials"] = credentials
+            error.add_note("The clients are enrolled: keep error.credentials, and call set_first_model")
+            raise
         return credentials
 
     def rotate_client(self, federation: str, client_id: str) -> Credentials:

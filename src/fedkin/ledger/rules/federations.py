@@ -68,6 +68,7 @@ def apply_creation(
         is_name_reused = format_version >= 5 and record.name in state.cluster.deleted_federations
         federation = imports.start_import(state, changes, federation, record.source_id)
         federation.lifecycle.is_name_reused = is_name_reused
+        federation.lifecycle.is_replacement = record.is_replacement
     federation.lifecycle.origin_id, federation.lifecycle.history_start_ms = record.origin_id, record.time_ms
     federation.lifecycle.branches = record.branches
     state.add_federation(federation)

@@ -102,6 +102,7 @@ class AdminService:
             list(branches),
             len(tensor_list),
             len(shape_list),
+            bool(deletions),
         )
         deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])

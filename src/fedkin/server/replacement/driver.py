@@ -11,6 +11,7 @@ from fedkin.ledger.replacement_types import CopiedModel
 from fedkin.protocol.concurrency import gather_calls
 from fedkin.protocol.errors import FedkinError, InvalidRequestError, UnavailableError
 from fedkin.server.holder.reader import UploadLostError, UploadReader
+from fedkin.server.replacement.clocks import ReadClock, serve_clock
 from fedkin.server.replacement.copies import CopyPlan, ModelCopier, plan_copy
 from fedkin.server.replacement.rollbacks import Sources, load_sources
 from fedkin.server.replacement.sources import Source
@@ -40,6 +41,7 @@ async def run_rollbacks(context: NodeContext, coordinator: Coordinator, reader: 
     def create_job(key: JobKey) -> Job:
         return RollbackDriver(context, context.registry.runtimes[key.federation], coordinator, reader)
 
+    context.peers.register(ReadClock, serve_clock)
     await context.jobs.run_jobs("rollback", list_keys, create_job, _POLL_INTERVAL_S)
 
 
@@ -97,6 +99,8 @@ class RollbackDriver(Job):
         errors: dict[str, Exception] = {}
 
         async def create_copy(plan: CopyPlan) -> CopiedModel | None:
+            if plan.client.version != plan.expected_version:  # Another driver came first, or an erasure.
+                return None
             try:
                 copy = await self._copier.create_copy(plan, "rollback")
                 encode_record(self._create_record([copy]))  # An invalid copy would fail its whole group.

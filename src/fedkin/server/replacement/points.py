@@ -26,17 +26,17 @@ class PointFinder:
         self._history, self._federation = history, federation
         self._last_upload_id, self._round_id = last_upload_id, round_id
 
-    def find_point(self, target: RollbackTarget) -> RollbackPoint:
-        """Raises `ConflictError` for a time that names no certain round."""
+    def find_point(self, target: RollbackTarget, skew_s: float) -> RollbackPoint:
+        """Raises `ConflictError` for a time that names no certain round. `skew_s` is the present one."""
         if target.time_s is None:
             round_id, time_ms = target.round_id or 0, MAX_COUNTER
         else:
-            round_id, time_ms = self._find_round(target.time_s), int(1000 * target.time_s)
+            round_id, time_ms = self._find_round(target.time_s, skew_s), int(1000 * target.time_s)
         upload_id = self._bisect_uploads(lambda upload: upload.round_id > round_id)
         kept = self._find_next_upload(upload_id - 1) if upload_id else None
         return RollbackPoint(round_id, upload_id, kept.round_id if kept else 0, time_ms)
 
-    def _find_round(self, time_s: float) -> int:
+    def _find_round(self, time_s: float, skew_s: float) -> int:
         """Return the round before the first upload, copy or rollback with a later time."""
         uploads, log = self._list_upload_times(time_s), self._federation.lifecycle.rollback_log
         copies = [each for client in self._federation.clients_by_index for each in client.replacements]
@@ -49,6 +49,8 @@ class PointFinder:
         lags_s = np.maximum.accumulate(uploads["received_at_s"]) - uploads["received_at_s"]
         lags_s = lags_s[np.abs(uploads["received_at_s"] - time_s) <= 3 * lags_s]
         lag_s = max(lags_s.max(initial=0), (time_s - times_s[round_ids > round_id]).max(initial=0))
+        if (np.abs(times_s - time_s) <= skew_s).any():
+            lag_s = max(lag_s, skew_s)
         if lag_s > MAX_DISORDER_S:
             raise ConflictError(
                 f"nothing was changed, because the nodes' clocks differed by {lag_s:,.0f} s or more around "

@@ -202,7 +202,7 @@ def _find_target(federation: Federation, rollback: LoggedRollback) -> RollbackTa
 def _check_training_statement(federation: Federation, request: TakeOverRequest, indexes: set[int]) -> None:
     """Repairing damage and undoing training need opposite answers. `indexes` are refused in any case."""
     lifecycle = federation.lifecycle
-    has_replaced = lifecycle.is_name_reused and lifecycle.generation == 1 and not request.undeletes
+    has_replaced = lifecycle.is_replacement and lifecycle.generation == 1
     if (
         has_replaced
         and request.discards_training is None

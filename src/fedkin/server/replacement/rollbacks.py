@@ -23,6 +23,7 @@ from fedkin.protocol.replacement import RollbackPlan, RollbackRequest, RollbackS
 from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition, check_generation
+from fedkin.server.replacement.clocks import measure_skew_s
 from fedkin.server.replacement.copies import CopyPlan, plan_copy
 from fedkin.server.replacement.points import PointFinder
 from fedkin.server.replacement.scopes import add_versions, encode_scope
@@ -197,8 +198,9 @@ class RollbackService:
             raise InvalidRequestError(f"the time is {lead_s:,.0f} s in the future: check its time zone")
         has_backfill = federation.lifecycle.pending_backfill
         await replica.sync_history()
+        skew_s = 0.0 if target.time_s is None else await measure_skew_s(self._context)
         finder = PointFinder(replica.database.history, federation, last_upload_id, round_id)
-        point = await asyncio.to_thread(finder.find_point, target)
+        point = await asyncio.to_thread(finder.find_point, target, skew_s)
         if has_backfill and not _is_restored_state(federation, point.round_id):
             raise ConflictError(
                 f"federation {federation.name!r} still lacks old uploads and lineages of its move or "
