@@ -182,6 +182,7 @@ def test_not_modified_counts_as_a_read_and_a_repeated_upload_as_invalid(cluster,
     cluster.admin.rollback_federation(name, confirm=name, to_round=0)
     client.send("PUT", "/uploads/2", create_body(2, size=4)).assert_error(409, "model_replaced")
     client.send("PUT", "/uploads/2", create_body(2, size=4)).assert_error(400, "invalid_upload")
+    client.send("PUT", "/uploads/2?return=model", create_body(2, size=4)).assert_error(409, "model_replaced")
     etag = client.send("GET", "/models/2").headers["etag"]
     assert client.send("GET", "/model", headers={"If-None-Match": etag}).status == 304
     assert client.send("PUT", "/uploads/3", create_body(3, size=4)).status == 200

@@ -12,7 +12,9 @@ from fedkin.protocol.differences import BASE_HEADER, CONTENT_CODING, Base
 from fedkin.protocol.errors import (
     FedkinError,
     InvalidRequestError,
+    InvalidUploadError,
     ModelPendingError,
+    ModelReplacedError,
     NotFoundError,
     OutcomeUnknownError,
     UnavailableError,
@@ -33,7 +35,7 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.operations.models import ModelReply, create_initial_model
 from fedkin.server.state.authentication import Caller, get_client
-from fedkin.server.state.base_versions import check_base_version
+from fedkin.server.state.base_versions import check_base_version, is_refusal_repeated
 from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S, UPLOAD_TIMEOUT_S
 
 CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
@@ -95,7 +97,13 @@ class ClientRoutes:
         has_base = "fedkin-base-version" in request.headers
         base_version = request.get_integer("fedkin-base-version", maximum=MAX_COUNTER) if has_base else None
         floor = min_version if "fedkin-min-version" in request.headers else MAX_COUNTER
-        caller = await check_base_version(self._node.context, caller, sequence, base_version, floor)
+        try:
+            caller = await check_base_version(self._node.context, caller, sequence, base_version, floor)
+        except ModelReplacedError as error:
+            may_be_pending = not has_base and return_value == "receipt"
+            if may_be_pending and is_refusal_repeated(self._node.context, caller, sequence):
+                raise InvalidUploadError(str(error)) from error
+            raise
         with self._charge_quota(caller, sequence):
             base = await self._load_base(request)
             body = await self._receive_body(request, sequence, base)

@@ -16,8 +16,6 @@ from fedkin.ledger.records import ModelReadRecord
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import (
-    FedkinError,
-    InvalidUploadError,
     ModelReplacedError,
     OutcomeUnknownError,
     OverloadedError,
@@ -40,7 +38,7 @@ async def check_base_version(
     trained_version = min_version if stated_version is None else stated_version
     is_erased = trained_version and client.is_version_erased(trained_version)
     if is_erased and not contains_sequence(client.used_sequences, sequence):
-        raise _create_refusal(runtime.federation, client, sequence, stated_version, "an erasure")
+        raise _create_refusal(client, sequence, "an erasure")
     if not client.min_base_version and not stated_version:
         return caller
     if _get_base_version(client, stated_version, min_version) < client.min_base_version:
@@ -55,7 +53,7 @@ async def check_base_version(
     base_version = _get_base_version(client, stated_version, min_version)
     if not contains_sequence(client.used_sequences, sequence):
         if base_version < client.min_base_version and not client.is_fenced:
-            raise _create_refusal(runtime.federation, client, sequence, stated_version, "a rollback")
+            raise _create_refusal(client, sequence, "a rollback")
         if client.is_fenced or _is_held(runtime.federation, client, context.state.cluster.clock_s):
             raise OverloadedError(f"federation {caller.federation!r} is being rolled back")
     return replace(caller, base_version=base_version)
@@ -76,14 +74,18 @@ async def record_model_read(context: NodeContext, caller: Caller, client: Client
         raise UnavailableError(outcome.verdict.value)
 
 
-def _create_refusal(
-    federation: Federation, client: Client, sequence: int, stated_version: int | None, cause: str
-) -> FedkinError:
-    """A client that repeats a finally refused upload does not know `model_replaced`, and would repeat it
-    before every read. Every client drops an invalid upload."""
-    key = federation.federation_id, client.index, sequence
-    is_repeated = stated_version is None and next(_get_refusal_counter(key))
-    return (InvalidUploadError if is_repeated else ModelReplacedError)(
+def is_refusal_repeated(context: NodeContext, caller: Caller, sequence: int) -> bool:
+    """Call it for each `ModelReplacedError` of a request for a receipt that has no base version.
+
+    A client that does not know that error repeats its pending upload before every read. Every client drops
+    an upload after an `InvalidUploadError`.
+    """
+    runtime, client = get_client(context, caller)
+    return bool(next(_get_refusal_counter((runtime.federation.federation_id, client.index, sequence))))
+
+
+def _create_refusal(client: Client, sequence: int, cause: str) -> ModelReplacedError:
+    return ModelReplacedError(
         f"{cause} has replaced the models of client {client.client_id!r} before version "
         f"{client.first_valid_version}, so upload {sequence} is refused: train from the current model"
     )
