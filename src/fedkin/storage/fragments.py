@@ -32,7 +32,8 @@ from fedkin.storage.unreadable import READ_ERROR_TIMEOUT_S, UnreadableRecords
 READER_THREAD_COUNT = 8
 _RECOVERY_BATCH_BYTES = 16 * 2**20
 _MAX_CALL_RECORD_COUNT = 32
-"""A slow disk shows its progress after this many reads of a thread."""
+_MAX_CALL_DURATION_S = 0.25
+"""A disk shows its progress only between calls, so on a slow one they have fewer records."""
 
 _logger = structlog.get_logger()
 
@@ -76,6 +77,7 @@ class FragmentStore:
         self._on_fatal_error = on_fatal_error
         self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
         self._read_start_times: list[float] = []
+        self._call_record_count = _MAX_CALL_RECORD_COUNT
         self._read_finished_at = -math.inf
         self._write_lock = threading.Lock()
         self.write_started_at = math.inf
@@ -256,8 +258,10 @@ class FragmentStore:
 
     def _read_group(self, entries: Entries, fragments: Fragments, indexes: Integers) -> None:
         """Read `indexes`, which are sorted by segment, and clear the sizes of those that fail."""
-        for start in range(0, len(indexes), _MAX_CALL_RECORD_COUNT):
-            self._read_run(entries, fragments, indexes[start : start + _MAX_CALL_RECORD_COUNT])
+        while len(indexes):
+            count = self._call_record_count
+            self._read_run(entries, fragments, indexes[:count])
+            indexes = indexes[count:]
 
     def _read_run(self, entries: Entries, fragments: Fragments, indexes: Integers) -> None:
         found = [self.segments.get(number) for number in entries["segment"][indexes].tolist()]
@@ -273,7 +277,9 @@ class FragmentStore:
             )
         finally:
             self._read_start_times.remove(started_at)
-            self._read_finished_at = time.monotonic()
+            self._read_finished_at = finished_at = time.monotonic()
+        timely_count = len(indexes) * _MAX_CALL_DURATION_S / max(finished_at - started_at, 1e-6)
+        self._call_record_count = min(math.ceil(timely_count), _MAX_CALL_RECORD_COUNT)
         fragments.sizes[indexes] *= is_intact
         for number in set(itertools.compress(entries["segment"][indexes].tolist(), has_error.tolist())):
             self._last_failing_number = max(self._last_failing_number, number)

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeAlias
@@ -9,7 +10,7 @@ from typing import TypeAlias
 import msgspec
 import numpy as np
 
-from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, Call, PeerError, Peers, ReplyT
+from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, Call, PeerError, ReplyT
 from fedkin.compiled.memory import Integers, copy_ranges
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.keys import are_layout_tags, create_keys, get_tags
@@ -17,6 +18,7 @@ from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
 from fedkin.protocol.errors import ExpiredError, FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
+from fedkin.server.holder.slow_sources import SlowSources
 from fedkin.server.holder.symbols import (
     SymbolSet,
     create_packed_fragments,
@@ -62,6 +64,7 @@ class UploadReader:
     def __init__(self, context: NodeContext, read_old_payloads: ReadOldPayloads) -> None:
         self._context = context
         self._read_old_payloads = read_old_payloads
+        self._slow_sources = SlowSources()
         # A read that hangs keeps its thread. The default executor must stay free to decode peers' fragments.
         self._executor = ThreadPoolExecutor(thread_name_prefix="fragment-request")
         context.peers.register_on_data_loop(ReadFragments, self._serve_fragments)
@@ -150,6 +153,7 @@ class UploadReader:
             filter(peers.is_alive, nodes),
             key=lambda node: (
                 node in stalled_nodes,
+                self._slow_sources.get_timeout_factor(node) > 1,
                 node != peers.node_index,
                 node in lagging_nodes,
                 node in peers.cross_zone_nodes,
@@ -161,12 +165,26 @@ class UploadReader:
         self, node: int, request: msgspec.Struct, size_bytes: int, timeout_s: float = TRANSFER_TIMEOUT_S
     ) -> Fragments:
         """Send a request whose reply is a `FragmentReply`. `size_bytes` extends the timeout."""
-        peers = self._context.peers
-        call = peers.start_call(node, request, list[int])
-        sizes, (data,) = await wait_for_reply(peers, node, call, extend_timeout_s(timeout_s, size_bytes))
+        call = self._context.peers.start_call(node, request, list[int])
+        sizes, (data,) = await self._wait_for_reply(node, call, extend_timeout_s(timeout_s, size_bytes))
         if sum(sizes) != len(data) or min(sizes, default=0) < 0:
             raise PeerError(f"node {node} has returned {len(data)} bytes for fragments of {sum(sizes)}")
         return create_packed_fragments(np.array(sizes, np.int64), data)
+
+    async def _wait_for_reply(
+        self, node: int, call: Call[ReplyT], timeout_s: float
+    ) -> tuple[ReplyT, list[Bytes]]:
+        """Raises `PeerError`, also as soon as `node` is unreachable. A slow disk gets more time."""
+        started_at, factor = time.monotonic(), self._slow_sources.get_timeout_factor(node)
+        while not (await asyncio.wait([call], timeout=HEARTBEAT_INTERVAL_S))[0]:
+            duration_s, status = time.monotonic() - started_at, self._context.peers.get_status(node)
+            if not status:
+                raise PeerError(f"node {node} is unreachable")
+            if duration_s > timeout_s * (1 if status.is_read_stalled else factor):
+                self._slow_sources.record_request(node, duration_s, timeout_s)
+                raise PeerError(f"node {node} has not answered within {duration_s:.1f} s")
+        self._slow_sources.record_request(node, time.monotonic() - started_at, timeout_s)
+        return call.result()
 
     async def _serve_fragments(self, request: ReadFragments, buffers: list[Bytes]) -> FragmentReply:
         def read_fragments() -> FragmentReply:
@@ -188,18 +206,6 @@ class UploadReader:
             return create_fragment_reply(fragments.addresses, fragments.sizes)
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, read_fragments)
-
-
-async def wait_for_reply(
-    peers: Peers, node: int, call: Call[ReplyT], timeout_s: float
-) -> tuple[ReplyT, list[Bytes]]:
-    """Raises `PeerError`, also as soon as `node` is unreachable."""
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + timeout_s
-    while not (await asyncio.wait([call], timeout=HEARTBEAT_INTERVAL_S))[0]:
-        if loop.time() > deadline or not peers.is_alive(node):
-            raise PeerError(f"node {node} is unreachable, or has not answered within {timeout_s:g} s")
-    return call.result()
 
 
 def create_fragment_reply(addresses: Integers, sizes: Integers) -> FragmentReply:

@@ -5,7 +5,7 @@ import functools
 import itertools
 import operator
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 import msgspec
 import numpy as np
@@ -83,7 +83,7 @@ class PartBlender:
             )
         schemas = list(map(self._find_schema, blends))
         input_bytes = sum(sum(each.input_counts) * each.part.size for each in blends)
-        async with self._reserve_inputs(input_bytes):
+        async with self._reserve_inputs(input_bytes) if input_bytes else nullcontext():
             entries, addresses = await self._load_inputs(blends, buffers, schemas)
             return await asyncio.to_thread(_blend_parts, blends, schemas, addresses, entries)
 

@@ -1,6 +1,7 @@
 """To a coordinator, the stand-ins of a slice are one more holder."""
 
 import asyncio
+import functools
 import itertools
 import time
 from collections import defaultdict
@@ -73,6 +74,8 @@ class StandIns:
         self._cache_bytes = cache_bytes
         self._max_bytes = _MIN_CACHE_BYTES
         self._blends: asyncio.Queue[SliceBlend] = asyncio.Queue()
+        self._unsent_sizes: dict[object, int] = {}
+        """The bytes of each unfinished blend of `send_uploads`."""
         self._blender = PartBlender(context, reader, lambda: self._max_bytes)
         self._caches = (SliceDecoder(context, reader, lambda: self._max_bytes).cache, self._blender.cache)
 
@@ -84,7 +87,6 @@ class StandIns:
         """Any thread may call this.
 
         A round has one request for each slice and federation at a time, which bounds the queue.
-        Only the rate of admitted uploads bounds those of `send_uploads`.
         """
         _BLENDS.inc(len(blend.reply.slices))
         call_on_loop(self._context.peers.data_thread.loop, self._blends.put_nowait, blend)
@@ -92,7 +94,8 @@ class StandIns:
     def send_uploads(self, uploads: Iterable[tuple[FederationRuntime, bytes, Bytes]]) -> None:
         """Give the stand-ins the lost slices of uploads without a blend, which they would otherwise decode.
 
-        Each has its attempt id and its payload. Any thread may call this.
+        Each has its attempt id and its payload. Any thread may call this. The payloads outlast their
+        admission, so beyond a part of `max_admitted_bytes` they are left to be decoded.
         """
         configuration, is_alive = self._context.state.cluster.configuration, self._context.peers.is_alive
         live_indexes = {index for node, index in enumerate(configuration.slice_by_node) if is_alive(node)}
@@ -101,7 +104,14 @@ class StandIns:
         for index, (runtime, attempt_id, payload) in itertools.product(lost_indexes, uploads):
             groups[index, runtime, runtime.shapes.get_upload_index(attempt_id)][attempt_id] = payload
         for (index, runtime, _), payloads in groups.items():
-            self.start_blend(SliceBlend(configuration, index, runtime, NO_ROWS, payloads, lambda _: None))
+            key, size_bytes = object(), sum(map(len, payloads.values()))
+            if sum(self._unsent_sizes.copy().values()) < self._context.config.max_admitted_bytes // 4:
+                self._unsent_sizes[key] = size_bytes
+                release = functools.partial(self._release_uploads, key)
+                self.start_blend(SliceBlend(configuration, index, runtime, NO_ROWS, payloads, release))
+
+    def _release_uploads(self, key: object, reply: object) -> None:
+        del self._unsent_sizes[key]
 
     def evict_caches(self) -> None:
         """They may have parts of erased uploads. Any thread may call it."""
