@@ -14,6 +14,9 @@ added from replaced machines.
 
 **Limits.** The leases are in memory, so a restart of all other nodes within the lease forgets them.
 
+**A consequence.** An independent tester (a model) showed that with an infinite `max_stale_read_s`, replacing a dead machine no longer ends the wait. It cannot, since the machine may only be cut
+off. The command now names the remedy, a restart of each node.
+
 **Cost.** After the take-over from a machine that does not answer, or a cancelled take-over, revocations complete up to `max_stale_read_s` later.
 
 **Tests.** `tests/cluster/test_retired_leases.py`.

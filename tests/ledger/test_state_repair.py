@@ -65,14 +65,18 @@ async def test_damaged_index_reaches_no_snapshot_and_is_repaired(tmp_path):
     assert open_replica(path).state == original.state
 
 
-async def test_damaged_page_blocks_a_shrink_and_stops_no_node(tmp_path):
+@pytest.mark.parametrize("has_damaged_row", [False, True])
+async def test_damaged_page_blocks_a_shrink_and_stops_no_node(tmp_path, has_damaged_row):
     (await create_replica(path := tmp_path / "ledger", 3)).database.close()
     ((page,),) = run_statement(path, "SELECT rootpage FROM sqlite_master WHERE name = 'clients'")
     replica = open_replica(path)
+    if has_damaged_row:
+        flip_last_bit(path, "definitions")
+        run_statement(path, "PRAGMA wal_checkpoint(TRUNCATE)")
     flip_bit(path, (page - 1) * 4096, 7)  # In the page's type.
     with pytest.raises(ConfigurationError, match="cannot read ledger"):
         await verify_history(replica)
-    assert not replica.database.damage
+    assert await replica.write_checkpoint()
 
 
 async def test_snapshot_without_a_client_is_refused(tmp_path):

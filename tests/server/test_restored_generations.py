@@ -2,12 +2,15 @@
 
 import contextlib
 import shutil
+import sys
+import time
 
 import pytest
 
 from faults.resize import LAUNCHER
 from fedkin.cluster.config import load_config
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_faults import pause_nodes
 from fedkin.testing.node_process import wait_until
 from tests.cluster.test_cluster_commands import run_command
 from tests.cluster.test_resize_command import reserve_first_port, start_node
@@ -53,6 +56,32 @@ def test_node_from_before_a_switch_never_serves_beside_the_grown_cluster(tmp_pat
             else:
                 log = cluster.get_log_path(0).read_text()
                 assert "copy the present node.toml" in log and "node_serving" not in log
+
+
+def test_node_without_a_serving_peer_listens_for_later_nodes_before_it_serves(tmp_path):
+    script = """
+import sys
+from fedkin.cli import main
+from fedkin.server import node
+if module := sys.modules.get("fedkin.server.resize.generation_check"):
+    module._LISTENING_TICK_COUNT *= 100  # So that the test need not resume the later nodes in time.
+main()
+"""
+    with contextlib.ExitStack() as resources:
+        cluster = resources.enter_context(LocalCluster(1, directory=tmp_path, archive=None))
+        Fleet(cluster).sync_all()
+        copy_node(cluster, 0, tmp_path / "old")
+        (tmp_path / "old/data/disk-marker.1").unlink()
+        cluster.resize(3)
+        cluster.kill_node(0)
+        with pause_nodes(cluster, [1, 2]):
+            process = start_node(resources, tmp_path / "old/node.toml", [sys.executable, "-c", script])
+            log_path = tmp_path / "old/node.log"
+            wait_until(lambda: "http_listening" in log_path.read_text(), "it listens", TIMEOUT_S)
+            time.sleep(3)
+        wait_until(lambda: process.return_code is not None, "it exits", TIMEOUT_S)
+        assert "copy the present node.toml" in log_path.read_text()
+        assert "node_serving" not in log_path.read_text()
 
 
 def test_added_node_notices_that_a_restore_has_abandoned_its_ledger(tmp_path):

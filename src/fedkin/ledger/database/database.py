@@ -343,9 +343,12 @@ class Database:
             raise DamagedDatabaseError(f"{self._path} is damaged ({error}), and is being repaired") from error
 
     def _request_rewrite(self, error: Exception) -> None:
+        """Raises `sqlite3.DatabaseError` for a damaged page, at which the rewrite would stop the node."""
         if not self.has_damaged_rows:
+            with closing(self._open_connection()) as reader:
+                integrity.verify_pages(reader, should_compare_indexes=False)
             _logger.error("ledger_rows_damaged", cause=str(error), hint="the next checkpoint rewrites them")
-        self.has_damaged_rows = True
+            self.has_damaged_rows = True
 
     @contextmanager
     def _detect_damage(self) -> Iterator[None]:

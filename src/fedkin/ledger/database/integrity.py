@@ -33,10 +33,10 @@ def verify_schema(connection: sqlite3.Connection, schema: str) -> None:
             raise InvalidRowError("its schema differs from that of its format version")
 
 
-def verify_pages(connection: sqlite3.Connection) -> None:
-    """Read the whole file, and compare each index with its table."""
+def verify_pages(connection: sqlite3.Connection, *, should_compare_indexes: bool = True) -> None:
+    """Read the whole file, and by default compare each index with its table."""
+    name = "integrity_check" if should_compare_indexes else "quick_check"
     # From SQLite 3.46 on, an argument of this function names a table, even if it is a number.
-    query = "SELECT CAST(integrity_check AS BLOB) FROM pragma_integrity_check LIMIT 1"
-    ((result,),) = connection.execute(query)
+    ((result,),) = connection.execute(f"SELECT CAST({name} AS BLOB) FROM pragma_{name} LIMIT 1")
     if result != b"ok":
-        raise InvalidPageError(f"integrity_check reports: {result.decode(errors='replace')}")
+        raise InvalidPageError(f"{name} reports: {result.decode(errors='replace')}")

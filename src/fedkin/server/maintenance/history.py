@@ -21,6 +21,7 @@ from fedkin.server.state.context import NodeContext
 _POLL_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 5.0
 _MIN_FAILURE_COUNT = 2
+_UNREADABLE_HINT = "if it repeats, restart this node while the others serve. Back up a single node first"
 _IDLE_TIME_RATIO = 50
 """A check of many federations' pieces is followed by a pause of this many times its CPU time."""
 _MAX_PAUSE_S = 5.0
@@ -111,7 +112,7 @@ async def _scrub_state(replica: Replica, bytes_per_s: float) -> None:
         try:
             await _verify_state(replica, bytes_per_s)
         except sqlite3.DatabaseError as error:
-            _logger.warning("ledger_unreadable", cause=str(error), hint="if it repeats, restart this node")
+            _logger.warning("ledger_unreadable", cause=str(error), hint=_UNREADABLE_HINT)
 
 
 async def _verify_state(replica: Replica, bytes_per_s: float) -> None:

@@ -52,9 +52,11 @@ class GenerationCheck:
         """Call it before the node writes to its log. A serving peer has already listened for later ones."""
         peers = self._context.peers
         while True:
-            if self._is_new_ledger or self._tick_count >= _LISTENING_TICK_COUNT or _has_serving_peer(peers):
-                with suppress(UnavailableError):
-                    return await self.verify_generation()
+            has_listened = self._tick_count >= _LISTENING_TICK_COUNT or _has_serving_peer(peers)
+            with suppress(UnavailableError):
+                await self.verify_generation()
+                if has_listened or self._is_new_ledger:
+                    return
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def verify_generation(self) -> None:
