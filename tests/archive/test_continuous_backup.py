@@ -206,7 +206,9 @@ def test_former_owner_cannot_damage_the_backup(tmp_path):
     with LocalCluster(1, archive=tmp_path / "mount", node_settings=SETTINGS) as former:
         clients = create_federation(former)
         wait_for_backup(former)
+        former.pause_node(0)  # It does not answer the probe of `resume`, as across a partition.
         with unmount_archive(former), restore_archive(archive) as owner:
+            former.resume_node(0)
             assert send_admin_request(former, "DELETE", "/clients/a/data?confirm=a").status == 202
             assert sync_client(clients[1], 7).status == 200
             sync_until_done(open_client(owner, clients[1]), 2)

@@ -28,8 +28,8 @@ def sync_in_steps(cluster, fleet, *groups):
 
 def flip_payload_bit(archive, fleet, client_id, sequence):
     payload = fleet.create_body(client_id, sequence)[-16:]
-    (path,) = (each for each in list_objects(archive, "segment") if payload in each.read_bytes())
-    flip_bit(path, path.read_bytes().index(payload))
+    for path in (each for each in list_objects(archive, "segment") if payload in each.read_bytes()):
+        flip_bit(path, path.read_bytes().index(payload))
 
 
 def has_logged(cluster, event):
@@ -140,3 +140,14 @@ def test_restore_keeps_the_latest_upload_that_a_rollback_has_replaced(tmp_path):
         restore_rehearsal(rehearsal)
         wait_for_backfill(rehearsal)
         assert fleet.send_request(rehearsal, "a", "GET", "/uploads/3").status == 200
+
+
+def test_replacement_by_the_same_file_imports_it_again(tmp_path):
+    with create_cluster(tmp_path / "archive") as cluster:
+        Fleet.create(cluster)
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
+        history_ids = set()
+        for _ in range(2):
+            run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
+            history_ids.add(cluster.admin.get_phase("chain").history_id)
+        assert len(history_ids) == 2

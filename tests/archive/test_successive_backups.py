@@ -1,10 +1,13 @@
 """A new backup of a federation loses nothing that an earlier one has."""
 
+import itertools
 import sys
 from contextlib import contextmanager
 
 import numpy as np
+import pytest
 
+from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_uploads
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.testing import LocalCluster
@@ -18,7 +21,9 @@ from tests.archive.test_continuous_backup import (
     wait_for_backfill,
     wait_for_backup,
 )
+from tests.http.raw_client import RawClient, create_parameters
 from tests.transfer.commands import resume_federation, run_command
+from tests.transfer.interruptions import InterruptingAdmin, Interruption, move_until
 from tests.transfer.long_histories import create_long_history, open_client, read_history
 
 # Every backup has a backfill, which stops after its first few rows while the archive has the file `stall`.
@@ -142,3 +147,39 @@ def test_restore_of_an_older_file_keeps_the_later_backup_without_erased_rows(tmp
         wait_for_backfill(cluster)
         assert cluster.admin.get_upload("chain", clients[0].client_id, 2)["weight"][0] == 2
         assert [each.send("GET", "/model").status for each in clients[:3]] == [200, 401, 200]
+
+
+def test_loss_during_the_backfill_of_a_file_loses_no_row(tmp_path):
+    with start_site(archive := tmp_path / "archive") as cluster:
+        clients = create_long_history(cluster, "chain", SYNC_COUNT)
+        expected = read_history(cluster, clients, sync_count=SYNC_COUNT)
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
+        wait_for_backup(cluster)
+    with start_site(archive) as cluster:
+        with InterruptingAdmin(cluster, b"suspended") as admin, pytest.raises(Interruption):
+            transfer.restore_federation(admin, tmp_path / "file")
+        resume_federation(cluster, "chain")
+        wait_for_incomplete_backup(cluster)
+    with restore_archive(archive) as restored:
+        wait_for_backfill(restored)
+        assert read_history(restored, clients, sync_count=SYNC_COUNT) == expected
+
+
+def test_loss_during_the_backfill_of_a_move_loses_no_row(tmp_path):
+    # The source extends its backup only every 20 s.
+    script = NODE_SCRIPT.replace("_PER_BACKUP = 5", "_PER_BACKUP = 200")
+    options = {"node_settings": SETTINGS, "node_command": [sys.executable, "-c", script]}
+    with LocalCluster(1, archive=(archive := tmp_path / "archive"), **options) as source:
+        source.create_federation("chain", create_parameters(size=4))
+        wait_for_backup(source)
+        clients = [RawClient.enroll(source, "chain") for _ in range(3)]
+        for sequence, client in itertools.product(range(1, SYNC_COUNT + 1), clients):
+            sync_until_done(client, sequence)
+        expected = read_history(source, clients, sync_count=SYNC_COUNT)
+        with start_site(archive) as destination:
+            move_until(source, destination, b"export/backfill", b"")
+            wait_for_incomplete_backup(destination)
+        kill_nodes(source)
+    with restore_archive(archive) as restored:
+        wait_for_backfill(restored)
+        assert read_history(restored, clients, sync_count=SYNC_COUNT) == expected

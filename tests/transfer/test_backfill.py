@@ -109,3 +109,13 @@ def test_verification_finds_a_missing_frame(index, backup, tmp_path):
     write_backup(tmp_path / "damaged", frames)
     with pytest.raises(ConfigurationError):
         transfer.verify_backup(tmp_path / "damaged")
+
+
+def test_storage_usage_counts_the_uploads_of_a_backfill(backup):
+    path, clients, _ = backup
+    with LocalCluster(1) as cluster:
+        restore_until_it_serves(cluster, path)
+        wait_until(lambda: cluster.admin.list_usage()[0].storage_bytes, "the required uploads are counted")
+        run_command(cluster, "federation", "restore", path)
+        expected_bytes = len(clients) * SYNC_COUNT * 7 * 4
+        wait_until(lambda: cluster.admin.list_usage()[0].storage_bytes == expected_bytes, "all are counted")

@@ -10,7 +10,8 @@ from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.transfer import Omission
 
 _POLL_INTERVAL_S = 0.5
-_ERROR_TIMEOUT_S = 60.0
+_ERROR_TIMEOUT_S = 90.0
+"""A node reports one failure for 60 s, even if its retry is advancing."""
 _CHECK_WAIT_S = 2
 _BACKFILL_WAIT_S = 10.0
 
@@ -54,20 +55,10 @@ def restore_from_archive(
     while admin.get_phase(name).phase == "importing":
         time.sleep(_POLL_INTERVAL_S)
         archive = (cluster := admin.get_cluster_status()).archive
-        errors = (
-            [
-                line
-                for each in archive.backup_errors.values()
-                for line in each.splitlines()
-                if line.startswith(f"{name}: ")
-            ]
-            if archive
-            else []
-        )
-        node_count = sum(node.state != "unreachable" for node in cluster.nodes)
-        if archive and len(archive.errors) >= node_count:
-            errors += archive.errors.values()
-        if not errors or len(archive.backup_errors | archive.errors if archive else {}) < node_count:
+        lines = "\n".join(archive.backup_errors.values() if archive else ()).splitlines()
+        errors = [line for line in lines if line.startswith(f"{name}: ")]
+        # One node after the other takes the restore over.
+        if len(errors) < max(1, sum(node.state == "ready" for node in cluster.nodes)):
             deadline = time.monotonic() + _ERROR_TIMEOUT_S
         elif time.monotonic() > deadline:
             raise UnavailableError(f"the restore is stuck, and the nodes keep retrying it: {errors[0]}")

@@ -102,7 +102,9 @@ def restore_federation(
         on_progress(describe_lost_upload(receipt))
     status, replaced_id, credential_time_ms = admin.find_phase(name), "", None
     # An import has generation 0, and the suspension that ends it 1. From then on the federation can serve.
-    if status and status.source_id == definition.source_id and (status.generation <= 1 or status.backfill):
+    is_finished = status and status.phase != "importing" and not status.backfill
+    is_repetition = status and status.source_id == definition.source_id and not (replaces and is_finished)
+    if status and is_repetition and (status.generation <= 1 or status.backfill):
         if status.phase == "suspended" or (status.backfill and status.phase != "importing"):
             _restore_backfill(admin, path, definition, on_progress)
             return name

@@ -18,6 +18,7 @@ from fedkin.client.transfer.page_streams import (
     ImportStream,
     ProgressCallback,
 )
+from fedkin.client.transfer.source_backup import wait_for_source_backup
 from fedkin.protocol.errors import ConflictError, FedkinError
 from fedkin.protocol.messages import Location
 from fedkin.protocol.transfer import (
@@ -66,6 +67,8 @@ def move_federation(
     if status.phase != "moved":
         source.local_files.check_federation(name)
         export, importer = _start_copy(source, destination, name, on_progress)
+        if export.definition.base:
+            wait_for_source_backup(source, name, on_progress)
         summary, paused_at, status = _hand_over(source, destination, export, importer, location, on_progress)
         import_id: str | None = importer.status.history_id
     elif (import_id := _recover_import(source, destination, name, status, on_progress)) is not None:

@@ -19,7 +19,7 @@ from fedkin.ledger.rules.validation import check_imported_uploads, check_model
 from fedkin.ledger.state import Backfill, Federation, LedgerState, Lifecycle
 from fedkin.protocol.transfer import ExportBase
 
-MAX_RESERVED_ID_COUNT = 2**40
+_MAX_RESERVED_ID_COUNT = 2**40
 _MAX_RESERVED_POSITION_COUNT = 4096
 _LINEAGES_PER_POSITION = 2**15
 """The history reads and merges the lineages of one position together."""
@@ -54,6 +54,11 @@ def convert_position(marks: list[PositionMark], import_position: int, source_pos
     return import_position + start.reserved_count + offset
 
 
+def can_reserve_ids(base: ExportBase) -> bool:
+    """Otherwise the federation must be imported without a backfill, which closes the gaps in its ids."""
+    return base.upload_id - base.after_upload_id <= _MAX_RESERVED_ID_COUNT
+
+
 def get_gap_start(lifecycles: Iterable[Lifecycle], position: int, last_upload_id: int) -> tuple[int, int]:
     """Return the position and upload id up to which a node with these counters has all their rows."""
     starts = [
@@ -74,8 +79,8 @@ def apply_start(state: LedgerState, changes: Changes, record: BackfillStartRecor
     if not (progress := imports.find_progress(state, record.federation)):
         return Verdict.UNKNOWN_TARGET
     cluster, lifecycle, base = state.cluster, state.federations[record.federation].lifecycle, record.base
-    if not 0 <= (id_count := base.upload_id - base.after_upload_id) <= MAX_RESERVED_ID_COUNT:
-        raise ValueError(f"the base has {id_count} upload ids, expected 0 to {MAX_RESERVED_ID_COUNT}")
+    if not 0 <= (id_count := base.upload_id - base.after_upload_id) <= _MAX_RESERVED_ID_COUNT:
+        raise ValueError(f"the base has {id_count} upload ids, expected 0 to {_MAX_RESERVED_ID_COUNT}")
     if lifecycle.backfill or progress.last_source_upload_id or progress.summary:
         return Verdict.DUPLICATE
     marks = list_position_marks(base)

@@ -180,7 +180,13 @@ class Archiver:
         names = [name for name, each in federations.items() if each.lifecycle.needs_chain]
         for start in range(0, len(names), _MAX_CHAINS_PER_CYCLE):
             await self.writer.write_progress()
-            await self._process_chains(names[start:][:_MAX_CHAINS_PER_CYCLE], self._chains.verify_chain)
+            with suppress(ArchiveContentError):
+                await self._process_chains(names[start:][:_MAX_CHAINS_PER_CYCLE], self._chains.verify_chain)
+        damaged_names = [name for name in names if name in self._chain_errors]
+        if damaged_names and damaged_names == names:  # The archive as a whole may be outdated.
+            raise ArchiveContentError(f"{self._chain_errors[names[0]]}. {RESET_ADVICE}")
+        for name in damaged_names:
+            await self._chains.suspend_federation(name, self._chain_errors.pop(name))
 
     async def _run_cycle(self) -> None:
         context, archive = self._context, self._context.state.cluster.archive
@@ -212,8 +218,7 @@ class Archiver:
             )
             self._is_pass_urgent = has_gap
         count = _MAX_CHAINS_PER_CYCLE if self._is_pass_urgent else _CHECKS_PER_INTERVAL
-        names, self._unchecked_names = self._unchecked_names[:count], self._unchecked_names[count:]
-        return names
+        return self._unchecked_names[:count]
 
     async def _process_chains(
         self, names: Sequence[str], process_chain: Callable[[str], Coroutine[None, None, None]]
@@ -228,6 +233,8 @@ class Archiver:
                     self._chain_errors.pop(name, None)
                 except ArchiveContentError as error:
                     self._chain_errors[name] = str(error)
+                if name in self._unchecked_names[:_MAX_CHAINS_PER_CYCLE]:
+                    self._unchecked_names.remove(name)
 
         worker_count = min(len(names), MAX_CONCURRENT_CALL_COUNT)
         async with start_calls(process_remaining_chains() for _ in range(worker_count)) as calls:

@@ -100,6 +100,15 @@ class Chains:
         if federation and federation.lifecycle.needs_chain and not federation.lifecycle.chain:
             await self._claim_chain(federation)
 
+    async def suspend_federation(self, name: str, cause: str) -> None:
+        """Give up a chain that cannot be verified. `resume` reads the rest of it, and claims it again."""
+        _logger.error("chain_damaged", federation=name, cause=cause)
+        federation = self._context.state.federations.get(name)
+        chain = federation.lifecycle.chain if federation else None
+        await self._report_conflict(
+            name, (chain.intent.nonce if chain.intent else chain.head_nonce) if chain else ""
+        )
+
     def _get_chain_position(self, name: str) -> tuple[int, bool] | None:
         federation = self._context.state.federations.get(name)
         chain = federation.lifecycle.chain if federation else None

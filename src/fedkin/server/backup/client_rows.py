@@ -32,6 +32,10 @@ class ClientRows:
     damage: str
     """Why a row may be outdated or absent. It is empty if later pages supersede every damaged one."""
 
+    def is_pinned(self, upload_id: int) -> bool:
+        index = self.pinned_ids.searchsorted(upload_id)
+        return bool(index < len(self.pinned_ids) and self.pinned_ids[index] == upload_id)
+
     def knows_upload(self, receipt: Receipt) -> bool:
         """Otherwise the client's row is outdated, and a retry of the upload would be applied again."""
         return receipt.sequence <= self.counters.get(receipt.client_id, (0, 0))[0]

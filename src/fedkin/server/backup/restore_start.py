@@ -5,7 +5,6 @@ import time
 
 from msgspec.structs import replace
 
-from fedkin.ledger.rules.backfill import MAX_RESERVED_ID_COUNT
 from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
@@ -58,8 +57,6 @@ class RestoreStarter:
                 return True
             if not accepts_missing:
                 self._check_current(old, backup_id, manifest)
-        if manifest.cursor.upload_id - manifest.after_upload_id > MAX_RESERVED_ID_COUNT:
-            raise ConflictError(f"the upload ids of the backup span over {MAX_RESERVED_ID_COUNT}")
         # Before level 2 the ledger cannot record an omission, so `resume` could not refuse it.
         if (old or state.cluster.level < 2) and not accepts_missing:
             if (omissions := await self._wait_for_check(directory, timeout_s)) is None:

@@ -3,14 +3,12 @@
 import asyncio
 from collections.abc import Callable
 
-import msgspec
 import numpy as np
 import structlog
 from msgspec.structs import replace
 
 from fedkin.ledger.records import OmissionRecord
-from fedkin.ledger.rules.ages import find_age
-from fedkin.ledger.rules.imports import CLIENT_DECODER, MODEL_DECODER
+from fedkin.ledger.rules.backfill import can_reserve_ids
 from fedkin.ledger.state import Backfill, Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.concurrency import gather_calls
@@ -20,7 +18,6 @@ from fedkin.protocol.transfer import (
     MAX_OMISSION_LENGTH,
     BackfillRows,
     BatchKind,
-    ExportedUpload,
     Omission,
     PageRows,
     PhaseChange,
@@ -32,8 +29,10 @@ from fedkin.server.backup.client_rows import CONCURRENT_READER_COUNT
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError
 from fedkin.server.backup.formats import BackupId, Manifest, Segment, SegmentContent
 from fedkin.server.backup.predecessors import BackfillSegment, find_source_backup
-from fedkin.server.backup.restore_source import RestoreSource, describe_uploads, list_client_rows, read_source
+from fedkin.server.backup.restore_source import RestoreSource, list_client_rows, read_source
+from fedkin.server.backup.restored_rows import mark_lost_inputs, read_segment
 from fedkin.server.backup.segment_reader import SegmentReader
+from fedkin.server.backup.whole_restore import WholeRestore
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
@@ -78,15 +77,12 @@ class Restorer:
         if self._get_federation().lifecycle.phase == "importing":
             await self._import_clients(source)
             return
-        for omission in source.omissions:
-            if not omission.is_required:  # The clients are imported already.
-                await self._record_omission(omission)
-        pinned_ids = set(source.clients.pinned_ids.tolist())
+        # The clients are imported already, so a later loss of their rows in the archive is no omission.
+        await self._record_omissions([each for each in source.omissions if not each.is_required])
         for segment in source.segments:
             if not has_turn():
                 return
-            await self._import_segment(source, pinned_ids, segment)
-            segment.release_content()
+            await self._import_segment(source, segment)
         rows = BackfillRows([], self._get_backfill().base.position, is_last=True)
         await self._importer.import_rows(self._name, self._source_id, rows)
         _logger.info("backfill_finished", federation=self._name)
@@ -98,21 +94,38 @@ class Restorer:
         if (backfill := self._get_federation().lifecycle.backfill) and backfill.base != base:
             await importer.start_import(definition, self._history_id, precondition)  # Its manifest is gone.
             return
-        await importer.start_import(replace(definition, base=base), "", precondition)
-        if self._get_backfill().base != base:
-            return
-        if missing_ids := await self._import_required_uploads(source):
+        progress, has_backfill = self._get_federation().lifecycle.imported, True
+        assert progress
+        if not backfill and (progress.last_source_upload_id or not can_reserve_ids(base)):
+            await importer.start_import(definition, "", precondition)
+            restore = WholeRestore(importer, precondition, source, progress, self._record_omissions)
+            missing_ids, has_backfill = await restore.import_history(), False
+        else:
+            await importer.start_import(replace(definition, base=base), "", precondition)
+            if self._get_backfill().base != base:
+                return
+            missing_ids = await self._import_required_uploads(source)
+        if missing_ids:
             required_ids = (await read_source(self._directory)).clients.required_ids
             if not missing_ids.issubset(required_ids.tolist()):
                 raise MissingObjectError("the backup's owner has expired a required upload meanwhile")
-        for omission in source.omissions:
-            await self._record_omission(omission)
+        await self._record_omissions(source.omissions)
         all_rows = await list_client_rows(source, self._store)
         pages = [
             all_rows[start : start + ROWS_PER_PAGE] for start in range(0, len(all_rows) or 1, ROWS_PER_PAGE)
         ]
         for page in pages:
-            rows = await self._mark_lost_uploads(page, missing_ids) if missing_ids else page
+            rows, lost, omissions = mark_lost_inputs(page, missing_ids) if missing_ids else (page, [], [])
+            await self._record_omissions(omissions)
+            for receipt in (each.receipt for each in lost):
+                _logger.error(
+                    "upload_lost",
+                    federation=self._name,
+                    client_id=receipt.client_id,
+                    sequence=receipt.sequence,
+                )
+            if has_backfill:
+                await self._import_uploads(SegmentContent(lost), "required")
             page_rows = PageRows(
                 [], rows, summary, cursor, page is pages[-1], upload_ages=manifest.upload_ages
             )
@@ -159,40 +172,12 @@ class Restorer:
         await gather_calls(import_segments() for _ in range(CONCURRENT_READER_COUNT))
         return missing_ids
 
-    async def _mark_lost_uploads(self, rows: list[bytes], missing_ids: set[int]) -> list[bytes]:
-        """Return the rows, in which the models with a missing input are marked for a rebuild."""
-        clients, lost, rebuilt_count = list(map(CLIENT_DECODER.decode, rows)), SegmentContent(), 0
-        for client in clients:
-            if client.model and not (
-                client.has_erased_input or missing_ids.isdisjoint(client.model.get_upload_ids())
-            ):
-                client.has_erased_input, rebuilt_count = True, rebuilt_count + 1
-            if (upload := client.upload) and upload.upload_id in missing_ids:
-                _logger.error(
-                    "upload_lost", federation=self._name, client_id=client.client_id, sequence=upload.sequence
-                )
-                lost.uploads.append(
-                    ExportedUpload(
-                        upload.upload_id, upload.get_receipt(), upload.ordinal, upload.received_at_s, True
-                    )
-                )
-        if lost.uploads:
-            text = f"The latest uploads {describe_uploads([each.receipt for each in lost.uploads])} are lost"
-            await self._record_omission(
-                Omission(f"{text}, so these clients get the initial parameters", True)
-            )
-        if rebuilt_count:
-            await self._record_omission(
-                Omission(f"A lost input of the models of {rebuilt_count:,} clients", True)
-            )
-        await self._import_uploads(lost, "required")
-        return list(map(msgspec.msgpack.encode, clients))
-
-    async def _import_segment(
-        self, source: RestoreSource, pinned_ids: set[int], reader: BackfillSegment
-    ) -> None:
-        backfill, segment, manifest = self._get_backfill(), reader.ranges, source.manifest
-        base, after_position = backfill.base, max(backfill.last_source_position, manifest.history_horizon)
+    async def _import_segment(self, source: RestoreSource, reader: BackfillSegment) -> None:
+        backfill, segment = self._get_backfill(), reader.ranges
+        base, after_position = (
+            backfill.base,
+            max(backfill.last_source_position, source.manifest.history_horizon),
+        )
         has_uploads = (
             backfill.last_source_upload_id < segment.last_upload_id
             and segment.first_upload_id <= base.upload_id
@@ -201,55 +186,10 @@ class Restorer:
             segment.last_position <= after_position or segment.first_position > base.position
         ):
             return
-        try:
-            content = await reader.read_rows()
-            content.uploads = [
-                each for each in content.uploads if base.after_upload_id < each.upload_id <= base.upload_id
-            ]
-            retained_ids = (each.upload_id for each in content.uploads if each.is_retained)
-            content.payloads = await reader.read_payloads(
-                {
-                    each
-                    for each in retained_ids
-                    if (each > manifest.upload_horizon or each in pinned_ids)
-                    and not backfill.has_upload(each)
-                }
-            )
-        except ArchiveContentError as error:
-            if not await reader.is_listed():
-                raise
-            await self._record_omission(Omission(f"The rows of the damaged object {segment.name}: {error}"))
-            return
-        if receipts := [each.receipt for each in reader.damaged_uploads]:
-            await self._record_omission(
-                Omission(f"The damaged bytes of the uploads {describe_uploads(receipts)}")
-            )
-        if receipts := [
-            each.receipt for each in content.uploads if not source.clients.knows_upload(each.receipt)
-        ]:
-            text = f"The uploads {describe_uploads(receipts)}, since the rows of their clients are lost"
-            await self._record_omission(Omission(text))
-        retention_s = self._get_federation().settings.upload_retention_s
-
-        def select_rows() -> None:
-            content.uploads = [
-                each
-                if each.upload_id in content.payloads
-                else replace(
-                    each,
-                    is_retained=False,
-                    expiry_age_s=int(max(0, find_age(manifest.upload_ages, each.upload_id) - retention_s)),
-                )
-                for each in content.uploads
-                if source.clients.knows_upload(each.receipt)
-            ]
-            content.models = [
-                row
-                for row, model in zip(content.models, map(MODEL_DECODER.decode, content.models), strict=True)
-                if after_position < model.round_id <= base.position and source.clients.knows_model(model)
-            ]
-
-        await asyncio.to_thread(select_rows)
+        content, omissions = await read_segment(
+            source, reader, base, after_position, lambda upload_id: not backfill.has_upload(upload_id)
+        )
+        await self._record_omissions(omissions)
         await self._import_uploads(content, "backfill")
         if content.models:  # The next segment can have further lineages of the last position.
             rows = BackfillRows(content.models, min(segment.last_position, base.position) - 1, is_last=False)
@@ -271,12 +211,15 @@ class Restorer:
         )
         await gather_calls(map(import_batch, split_uploads(uploads, payload_size_bytes, after_id, kind)))
 
-    async def _record_omission(self, omission: Omission) -> None:
+    async def _record_omissions(self, omissions: list[Omission]) -> None:
         context = self._node.context
-        _logger.error("restore_omitted", federation=self._name, cause=omission.description)
-        if context.state.cluster.level >= 2:
-            omission = replace(omission, description=omission.description[:MAX_OMISSION_LENGTH])
-            await commit_import_record(context, OmissionRecord(self._name, self._import_position, omission))
+        for omission in omissions:
+            _logger.error("restore_omitted", federation=self._name, cause=omission.description)
+            if context.state.cluster.level >= 2:
+                omission = replace(omission, description=omission.description[:MAX_OMISSION_LENGTH])
+                await commit_import_record(
+                    context, OmissionRecord(self._name, self._import_position, omission)
+                )
 
     def _get_federation(self) -> Federation:
         federation = self._node.context.registry.get_runtime(self._name).federation

@@ -42,7 +42,7 @@ class RowComparison:
                     each.upload_id for each in await SegmentReader(own, segment).read_index()
                 )
                 self._indexed_names.add(segment.name)
-        pinned_ids = set((await read_client_rows(self._directory, manifest)).pinned_ids.tolist())
+        clients = await read_client_rows(self._directory, manifest)
         await self._context.replica.sync_history()
         # The latest rows are the likeliest to be missing.
         for segment in reversed(manifest.list_segments() + manifest.backlog_segments):
@@ -53,7 +53,7 @@ class RowComparison:
             except ArchiveContentError:  # It may return, and have the only copy.
                 return False
             uploads = [
-                (each, each.upload_id > manifest.upload_horizon or each.upload_id in pinned_ids)
+                (each, each.upload_id > manifest.upload_horizon or clients.is_pinned(each.upload_id))
                 for each in content.uploads
             ]
             has_rows = await asyncio.to_thread(all, (self._has_upload(*each) for each in uploads))

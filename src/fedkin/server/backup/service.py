@@ -154,9 +154,15 @@ class _RestoreJob(_ArchiveJob):
     progress_timeout_s = 3 * PROGRESS_TIMEOUT_S
 
     def get_progress(self) -> object:
-        if not ((federation := self._find_federation()) and (backfill := federation.lifecycle.backfill)):
+        if not ((federation := self._find_federation()) and (progress := federation.lifecycle.imported)):
             return None
-        return federation.lifecycle.history_key, len(federation.clients), backfill.changed_position
+        backfill, client_count = federation.lifecycle.backfill, len(federation.clients)
+        return (
+            progress.last_source_upload_id,
+            progress.cursor,
+            client_count,
+            backfill and backfill.changed_position,
+        )
 
     async def _advance_job(self) -> bool:
         federation = self._find_federation()

@@ -125,6 +125,8 @@ class BackupWriter:
             progress.change_key != get_change_key(state, federation)
             or not progress.is_verified
             or self._node.archive.model_positions.get(federation.name, 0) > manifest.cursor.model_position
+            # A restart forgets `model_positions`.
+            or federation.table.columns["changed_round_id"].max(initial=-1) >= manifest.cursor.min_round_id
             or is_scrub_due(manifest, state.cluster.clock_s)
             or await self._has_maintenance(manifest)
         )

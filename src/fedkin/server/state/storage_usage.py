@@ -33,6 +33,8 @@ class _Counts:
     expired_count: int
     retention_key: tuple[int, int]
     """That of the `Retention` under which `expired_count` was determined."""
+    had_backfill: bool
+    """If so, `expired_count` includes uploads that had not arrived yet."""
 
 
 class StorageUsage:
@@ -140,23 +142,26 @@ class StorageUsage:
             for federation_id in self._counts.keys() - state.federations_by_id.keys():
                 del self._counts[federation_id]
             changed = [
-                (each, each.retention, self._get_upload_count(each))
+                (each, each.retention, self._get_upload_count(each), bool(each.lifecycle.pending_backfill))
                 for each in state.federations.values()
                 if self._needs_count(each)
             ]
             position = state.cluster.position
             while changed and context.replica.synced_position < position:
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            for federation, retention, upload_count in changed:
+            for federation, retention, upload_count, had_backfill in changed:
                 with suppress(UnavailableError):
                     context.replica.check_history_complete()
                     count = await self._count_expired_uploads(federation, retention, upload_count)
-                    self._counts[federation.federation_id] = _Counts(count, _get_retention_key(retention))
+                    self._counts[federation.federation_id] = _Counts(
+                        count, _get_retention_key(retention), had_backfill
+                    )
             await asyncio.sleep(REFRESH_INTERVAL_S)
 
     def _needs_count(self, federation: Federation) -> bool:
         if counts := self._counts.get(federation.federation_id):
-            return counts.retention_key != _get_retention_key(federation.retention)
+            has_backfill_ended = counts.had_backfill and not federation.lifecycle.pending_backfill
+            return has_backfill_ended or counts.retention_key != _get_retention_key(federation.retention)
         return federation.lifecycle.phase != "importing"
 
     async def _count_expired_uploads(

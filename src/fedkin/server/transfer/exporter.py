@@ -9,6 +9,7 @@ from prometheus_client import Counter
 
 from fedkin.ledger.history.queries import History
 from fedkin.ledger.rules import ages
+from fedkin.ledger.rules.backfill import can_reserve_ids
 from fedkin.ledger.rules.export_checks import list_required_ids
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.rules.retention import get_receipt_round_id
@@ -63,6 +64,8 @@ class Exporter:
         if needs_all_rows:
             _check_no_backfill(federation)
         base = await self._create_base(federation)
+        if base and needs_all_rows and not can_reserve_ids(base):
+            base = None
         source_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
         definition, origin_id = federation.definition, federation.lifecycle.origin_id
         return ExportDefinition(

@@ -72,6 +72,8 @@ class Importer:
                 name, credential_time_ms, is_deletion=False
             )
             deletions = [replace(deletion, expected_credential_time_ms=credential_time_ms)]
+        if old and deletions:
+            _check_same_origin(old, definition)
         if old and deletions and (extended := _add_later_shapes(definition, old)):
             with reject_invalid():
                 shapes = await asyncio.to_thread(check_export_definition, definition := extended)
@@ -189,6 +191,16 @@ class Importer:
                 f"federation {name!r} already exists in this cluster, and is {lifecycle.phase}"
             )
         return lifecycle.imported
+
+
+def _check_same_origin(replaced: Federation, definition: ExportDefinition) -> None:
+    """A replacement is no deletion in the archive, so the backup of an unrelated federation would stay."""
+    origin_id = replaced.lifecycle.origin_id
+    if replaced.lifecycle.chain and origin_id and definition.origin_id not in ("", origin_id):
+        raise ConflictError(
+            f"the backup is of another federation than {replaced.name!r} here, which only has the same name: "
+            "to replace that one, run 'fedkin federation delete' first"
+        )
 
 
 def _add_later_shapes(definition: ExportDefinition, replaced: Federation) -> ExportDefinition | None:
