@@ -6,6 +6,6 @@
 
 **Cause.** It skipped the clients that were in that partition in the backup's state.
 
-**Fix.** During a suspension it sets the partition of every listed client, which outranks the archive, and fails for one that the copy lacks, like `client set`.
+**Fix.** During a suspension it sets the partition of every listed client, which outranks the archive, and first repeats the enrollments that the copy lacks, in their order.
 
 **Test.** `test_partition_and_setting_from_before_the_resume_are_kept` in `tests/transfer/test_suspended_copies.py`.

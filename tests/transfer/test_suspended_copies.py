@@ -84,16 +84,18 @@ def test_second_restore_discards_no_change_since_the_first(change, first, name, 
 
 
 def test_partition_and_setting_from_before_the_resume_are_kept(first, name, path, tmp_path):
-    first.admin.set_partition(name, ["a"], "east")
+    first.admin.enroll_clients(name, ["d", "e"])
+    first.admin.set_partition(name, ["a", "e"], "east")
     transfer.restore_federation(first.admin, path, replaces=True)
     first.admin.update_settings(name, {"share": 2.0})
     replacement = "federation", "restore", tmp_path / "other", "--replace"
     run_command(first, "federation", "backup", name, tmp_path / "other")
     assert "change of share" in run_command(first, *replacement, exit_code=1)
-    run_command(first, "client", "enroll", name, "a", "--partition=", "--output-directory", tmp_path)
+    run_command(first, "client", "enroll", name, "a", "e", "--partition=", "--output-directory", tmp_path)
     assert "such as a" in run_command(first, *replacement, exit_code=1)
     resume_federation(first, name)
-    assert first.admin.find_client(name, "a").partition == ""
+    partitions = [(each.client_id, each.partition) for each in first.admin.list_clients(name)]
+    assert partitions == [(client_id, "") for client_id in "abcde"]
 
 
 def test_list_with_one_revoked_client_does_not_readmit_it(first, name, path, tmp_path):

@@ -213,11 +213,11 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def set_partition(self, federation: str, client_ids: Iterable[str], partition: str) -> None:
         """Move clients into `partition`, or with an empty name into the default one, in atomic batches."""
-        path = add_query(
-            f"{get_path(federation)}/partitions", history_id=self.get_phase(federation).history_id
-        )
+        status, client_ids = self.get_phase(federation), list(dict.fromkeys(client_ids))
+        path = add_query(f"{get_path(federation)}/partitions", history_id=status.history_id)
+        if status.phase == "suspended":
+            Resumption(self, self.local_files, federation, is_rehearsal=True).add_clients(set(client_ids))
         times_ms = {client.client_id: client.partition_time_ms for client in self.list_clients(federation)}
-        client_ids = list(dict.fromkeys(client_ids))
         if unknown_ids := set(client_ids) - times_ms.keys():
             raise NotFoundError(f"client {min(unknown_ids)!r} is not enrolled in federation {federation!r}")
         for start in range(0, len(client_ids), MAX_CREDENTIAL_COUNT):

@@ -16,7 +16,7 @@ from fedkin.client.admin.missing_changes import (
 )
 from fedkin.client.admin.replacement import ReplacementApi
 from fedkin.migrations.client.legacy_logs import ChangeLog, add_logged_changes
-from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
+from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, CredentialState
 from fedkin.protocol.archive import TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
 from fedkin.protocol.extensions import summarize_extension
@@ -112,14 +112,28 @@ class Resumption:
                 f"extension to {extension.summary}, which the backup lacks: repeat that one first. For a "
                 "catalog, pass its number of rows as --product-capacity"
             )
+        absent_states = self._list_absent_clients(missing)
+        self._add_clients(missing, absent_states[: max(0, extension.client_count - info.client_count)])
+
+    def add_clients(self, client_ids: Collection[str]) -> None:
+        """Repeat the enrollments of those that the backup lacks, and earlier ones, to keep their order."""
+        absent_states = self._list_absent_clients(missing := self.find_missing_changes())
+        indexes = (index for index, (client_id, _) in enumerate(absent_states) if client_id in client_ids)
+        self._add_clients(missing, absent_states[: max(indexes, default=-1) + 1])
+
+    def _list_absent_clients(self, missing: MissingChanges) -> list[tuple[str, CredentialState]]:
         present_ids = {each.client_id for each in self.admin.list_clients(self.name)}
-        states = missing.plan.changes | missing.local_states
-        items = itertools.islice(
-            (item for item in states.items() if item[0] not in present_ids),
-            max(0, extension.client_count - info.client_count),
-        )
-        while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
-            self.admin.repeat_changes(self.name, missing.status, batch)
+        return [
+            item
+            for item in (missing.plan.changes | missing.local_states).items()
+            if item[0] not in present_ids
+        ]
+
+    def _add_clients(self, missing: MissingChanges, states: list[tuple[str, CredentialState]]) -> None:
+        for start in range(0, len(states), MAX_CREDENTIAL_COUNT):
+            self.admin.repeat_changes(
+                self.name, missing.status, dict(states[start : start + MAX_CREDENTIAL_COUNT])
+            )
 
     def _take_over_federation(self, request: TakeOverRequest, has_rollbacks: bool) -> TakeOverResult:
         """A repeated rollback can outlast the timeout of a request."""
