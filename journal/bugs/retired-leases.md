@@ -14,9 +14,12 @@ added from replaced machines.
 
 **Limits.** The leases are in memory, so a restart of all other nodes within the lease forgets them.
 
+**A regression.** At first, a node learned of the stop only from the old machine's heartbeat, over a link that opens at the take-over. An independent tester (a model) found that in 4 of 6 clean
+replacements the resize ended first, and a revocation waited 58 s. My test had held the resize in that step. The machine now announces its stop on its existing links, and nodes share what they have heard.
+
 **A consequence.** An independent tester (a model) showed that with an infinite `max_stale_read_s`, replacing a dead machine no longer ends the wait. It cannot, since the machine may only be cut
 off. The command now names the remedy, a restart of each node.
 
-**Cost.** After the take-over from a machine that does not answer, or a cancelled take-over, revocations complete up to `max_stale_read_s` later.
+**Cost.** After the take-over from a machine that does not answer, revocations complete up to `max_stale_read_s` later.
 
 **Tests.** `tests/cluster/test_retired_leases.py`.

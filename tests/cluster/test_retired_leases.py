@@ -1,12 +1,13 @@
 """A revocation waits for the stale reads of a machine that has been replaced."""
 
 import contextlib
+import sys
 
+from fedkin.cluster.config import load_config
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.test_cluster_commands import run_command
 from tests.cluster.test_resize_command import reserve_first_port, start_node
-from tests.cluster.test_resize_takeover import Takeover
 from tests.http.raw_client import RawClient, create_parameters
 from tests.server.test_invalidation import wait_for_response
 
@@ -33,11 +34,28 @@ def test_revocation_names_a_replaced_machine_that_has_not_confirmed_its_stop(tmp
 
 
 def test_revocation_does_not_wait_for_a_replaced_machine_that_has_stopped(tmp_path):
+    """Otherwise a node notices the stop only if it links to that machine before the resize ends."""
+    script = """
+from fedkin.cli import main
+from fedkin.server import node
+from fedkin.server.state import stale_reads
+stale_reads.RetiredLeases.add_inactive_statuses = lambda *_: None
+main()
+"""
     with contextlib.ExitStack() as resources:
-        takeover = Takeover(resources, tmp_path)
-        takeover.hold.close()
-        takeover.wait_until_finished()
-        admin = RawClient(takeover.cluster, takeover.cluster.admin_token, node_index=1)
-        wait_until(
-            lambda: not admin.send("GET", "/v1/cluster/stale-reads").json.get("node_indexes"), "no lease", 30
-        )
+        port, command = reserve_first_port(resources, 4), [sys.executable, "-c", script]
+        addresses = [f"127.0.0.1:{port + 4 * index}" for index in (0, 1, 3)]
+        options = {"node_command": command, "node_settings": {"max_stale_read_s": 3600}}
+        cluster = resources.enter_context(LocalCluster(3, directory=tmp_path, first_port=port, **options))
+        run_command("resize", "--directory", tmp_path, *addresses, "--no-wait")
+        start_node(resources, tmp_path / "replacement-2-1/node.toml", command)
+        run_command("resize", "--directory", tmp_path, *addresses)
+        cluster.configs[2] = load_config(tmp_path / "node-2/node.toml")
+        cluster.endpoints[2] = f"http://{addresses[2]}"
+        for admin in (RawClient(cluster, cluster.admin_token, node_index=index) for index in range(3)):
+            wait_until(
+                lambda admin=admin: (
+                    admin.send("GET", "/v1/cluster/stale-reads").json.get("node_indexes") == []
+                ),
+                "no lease remains",
+            )

@@ -79,6 +79,16 @@ async def test_damaged_page_blocks_a_shrink_and_stops_no_node(tmp_path, has_dama
     assert await replica.write_checkpoint()
 
 
+async def test_row_is_rewritten_although_the_writer_has_cached_its_intact_page(tmp_path):
+    replica = await create_replica(path := tmp_path / "ledger", 3)
+    ((page,),) = run_statement(path, "SELECT rootpage FROM sqlite_master WHERE name = 'client_generation'")
+    replica.database._writer.executescript("PRAGMA wal_checkpoint(TRUNCATE); SELECT * FROM client_generation")
+    flip_bit(path, page * 4096 - 1)
+    list(replica.database.iterate_state_checks())
+    assert replica.database.has_damaged_rows and await replica.write_checkpoint()
+    assert open_replica(path).state == replica.state
+
+
 async def test_snapshot_without_a_client_is_refused(tmp_path):
     (await create_replica(tmp_path / "sender", 3)).database.export_snapshot(path := tmp_path / "snapshot")
     run_statement(path, "DELETE FROM clients WHERE rowid = (SELECT max(rowid) FROM clients)")

@@ -106,7 +106,9 @@ def read_generation(connection: sqlite3.Connection) -> int:
 
 
 def write_generation(writer: sqlite3.Connection, generation: int) -> None:
-    writer.execute("UPDATE main.client_generation SET data = ?", (encode_row(generation),))
+    """SQLite skips an UPDATE that its cached page already has, which would keep damage on the disk."""
+    writer.execute("DELETE FROM main.client_generation")
+    writer.execute("INSERT INTO main.client_generation VALUES (?)", (encode_row(generation),))
 
 
 def find_unused_generation(connection: sqlite3.Connection) -> int:

@@ -23,12 +23,21 @@ class RetiredLease(msgspec.Struct):
     """Monotonic. In a message, it is relative to the time of sending."""
 
 
+class MachineStop(msgspec.Struct, frozen=True):
+    """The machine has applied `position`, at which it does not act, and has given up its lease."""
+
+    node_index: int
+    first_generation: int
+    position: int
+
+
 class RetiredLeases:
     def __init__(self) -> None:
         self._leases: list[RetiredLease] = []
         self._first_generations: dict[int, int] = {}
         """Of the machine that has acted last as each node."""
         self._reset_position = 0
+        self._stop_positions: dict[tuple[int, int], int] = {}
 
     def handle_reset(self, cluster: ClusterState) -> None:
         self._first_generations, self._reset_position = _list_acting_machines(cluster), cluster.position
@@ -48,23 +57,33 @@ class RetiredLeases:
             if (lease.node_index, lease.incarnation) == (node_index, incarnation):
                 lease.end_time_s = max(lease.end_time_s, end_time_s)
 
-    def remove_ended_leases(self, cluster: ClusterState, inactive_statuses: Mapping[int, PeerStatus]) -> None:
-        stopped_machines = set()
+    def add_stops(self, stops: Iterable[MachineStop]) -> None:
+        """A stop can arrive before this node has applied the take-over."""
+        for stop in stops:
+            key = stop.node_index, stop.first_generation
+            self._stop_positions[key] = max(stop.position, self._stop_positions.get(key, 0))
+
+    def add_inactive_statuses(self, cluster: ClusterState, statuses: Mapping[int, PeerStatus]) -> None:
+        """A superseded machine that has restarted announces no stop."""
         if resize := cluster.resize:
             members = (resize.target if resize.step == "joining" else resize.source).members
-            stopped_machines = {
-                (index, members[index].first_generation)
-                for index, status in inactive_statuses.items()
+            self.add_stops(
+                MachineStop(index, members[index].first_generation, resize.step_position)
+                for index, status in statuses.items()
                 if index in resize.replaced_nodes and status.applied_position >= resize.step_position
-            }
+            )
+
+    def list_stops(self) -> list[MachineStop]:
+        return [MachineStop(*key, position) for key, position in self._stop_positions.items()]
+
+    def list_end_times_s(self) -> list[tuple[int, float]]:
+        """Return the node index and the end of each lease that has not ended."""
         self._leases = [
             each
             for each in self._leases
             if each.end_time_s > time.monotonic()
-            and (each.node_index, each.first_generation) not in stopped_machines
+            and self._stop_positions.get((each.node_index, each.first_generation), 0) < each.position
         ]
-
-    def list_end_times_s(self) -> list[tuple[int, float]]:
         return [(lease.node_index, lease.end_time_s) for lease in self._leases]
 
     def export_leases(self) -> list[RetiredLease]:

@@ -8,6 +8,7 @@ which it may have missed such a message. So only a node behind a partition makes
 """
 
 import asyncio
+import itertools
 import math
 import time
 from collections.abc import Sequence
@@ -18,10 +19,11 @@ import msgspec
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerError
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import CopiedDiskRecord, ProgressRecord, Record, ResizeRecord, ResizeStepRecord
+from fedkin.ledger.rules.resize import is_acting
 from fedkin.protocol.admin import StaleReads
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import MAX_LEASE_PAUSE_S, NodeContext
-from fedkin.server.state.retired_leases import RetiredLease, RetiredLeases
+from fedkin.server.state.retired_leases import MachineStop, RetiredLease, RetiredLeases
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
 _MAX_CLOCK_RATE_RATIO = 1.01
@@ -39,6 +41,7 @@ class PositionReply(msgspec.Struct, frozen=True):
     is_applied: bool
     """Also true if the node has given up its lease instead."""
     retired_leases: list[RetiredLease] = []
+    stops: list[MachineStop] = []
 
 
 class StaleReadTracker:
@@ -51,6 +54,7 @@ class StaleReadTracker:
         """Of the last record that has ended an access. A node that has reported it needs no request."""
         self._retired_leases = RetiredLeases()
         context.peers.register(WaitForPosition, self._handle_request)
+        context.peers.register(MachineStop, self._handle_stop)
         self._detect_pause()
 
     def _detect_pause(self) -> None:
@@ -58,9 +62,27 @@ class StaleReadTracker:
         context = self._context
         if context.has_missed_heartbeats or not context.incarnation:  # A superseded machine may act again.
             context.lease_revoked_at = time.monotonic()
-        self._retired_leases.remove_ended_leases(context.state.cluster, context.peers.get_inactive_statuses())
+        self._retired_leases.add_inactive_statuses(
+            context.state.cluster, context.peers.get_inactive_statuses()
+        )
+        self._announce_stop()
         context.listening_at = time.monotonic() if context.has_peer_quorum else math.inf
         asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_S, self._detect_pause)
+
+    def _announce_stop(self) -> None:
+        """A machine that has had a lease tells the others that it no longer acts, until it exits."""
+        context, cluster = self._context, self._context.state.cluster
+        stop = MachineStop(
+            context.config.node_index, context.config.member.first_generation, cluster.position
+        )
+        has_reported = hasattr(context, "ledger") and context.ledger.confirmed_at > -math.inf
+        if has_reported and not is_acting(cluster, stop.node_index, stop.first_generation):
+            for index in context.peers.get_statuses():
+                context.peers.start_call(index, stop, bool)
+
+    async def _handle_stop(self, request: MachineStop, buffers: object) -> tuple[bool, tuple[()]]:
+        self._retired_leases.add_stops([request])
+        return True, ()
 
     def handle_applied(self, record: Record, outcome: Outcome) -> None:
         if isinstance(record, ProgressRecord):
@@ -94,10 +116,14 @@ class StaleReadTracker:
             for index, end_s in self._get_end_times_s().items()
             if end_s > now_s and self._reported_positions[index] < self._change_position
         }
-        results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in end_times_s))
-        leases = [
-            item for item, is_applied in zip(end_times_s.items(), results, strict=True) if not is_applied
-        ]
+        # Another node may have heard of a replaced machine's stop.
+        informed_nodes = (
+            self._context.peers.get_serving_nodes() if self._retired_leases.list_end_times_s() else {}
+        )
+        asked_nodes = list({*end_times_s, *informed_nodes})
+        results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in asked_nodes))
+        applied_nodes = set(itertools.compress(asked_nodes, results))
+        leases = [(index, end_s) for index, end_s in end_times_s.items() if index not in applied_nodes]
         leases += self._retired_leases.list_end_times_s()
         indexes = sorted({index for index, _ in leases})
         remaining_s = max((end_s for _, end_s in leases), default=0.0) - time.monotonic()
@@ -119,6 +145,7 @@ class StaleReadTracker:
         except PeerError:
             return False
         self._retired_leases.import_leases(reply.retired_leases)
+        self._retired_leases.add_stops(reply.stops)
         return reply.is_applied
 
     async def _handle_request(
@@ -128,7 +155,8 @@ class StaleReadTracker:
         if context.is_serving:
             with suppress(TimeoutError):
                 await asyncio.wait_for(context.ledger.wait_for_position(request.position), FAILURE_TIMEOUT_S)
-                return PositionReply(True, self._retired_leases.export_leases()), ()
+                leases = self._retired_leases
+                return PositionReply(True, leases.export_leases(), leases.list_stops()), ()
         # The next lease begins with a report that follows the position in the log.
         context.lease_revoked_at = time.monotonic()
         return PositionReply(True), ()
