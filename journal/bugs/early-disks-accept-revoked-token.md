@@ -9,6 +9,9 @@ before the first write.
 
 **Fix.** The skipped check is recorded if there is a named token, so those get 503 until the archive has been compared.
 
+The tester's script still failed after that. Its unmounted archive was an empty directory, in which a cluster that had not chosen an archive yet created a new one,
+and passed its check. So a cluster now attaches its archive as soon as it has a named token.
+
 **Test.** `test_disks_from_before_the_first_federation_accept_no_token_until_the_archive_is_checked` in `tests/access/test_tokens.py`.
 
 **Cost.** Named tokens wait for the archive in that case. The admin token does not.

@@ -166,17 +166,25 @@ def test_start_from_old_disks_repeats_the_archived_revocation_and_keeps_the_othe
         assert get_status(cluster, revoked) == 401
 
 
-def test_disks_from_before_the_first_federation_accept_no_token_until_the_archive_is_checked(tmp_path):
+@pytest.mark.parametrize("has_mount_point", [False, True])
+def test_disks_from_before_the_first_federation_accept_no_token_until_the_archive_is_checked(
+    has_mount_point, tmp_path
+):
     with LocalCluster(1, archive=tmp_path / "archive") as cluster:
         revoked, _ = cluster.admin.create_token("installer", "owner")
+        if has_mount_point:
+            wait_until(lambda: list(tmp_path.glob("archive/writers/*/progress")), "it uses the archive")
         clusters.kill_nodes(cluster)
         clusters.snapshot_disks(cluster, tmp_path / "disks")
         clusters.start_nodes(cluster)
         cluster.admin.revoke_token("installer")
         clusters.roll_back_disks(cluster, tmp_path / "disks")
         with clusters.unmount_archive(cluster):
+            if has_mount_point:  # An empty directory must not pass for the archive.
+                (tmp_path / "archive").mkdir()
             clusters.start_nodes(cluster)
             assert get_status(cluster, revoked) == 503
+            shutil.rmtree(tmp_path / "archive", ignore_errors=True)
         wait_until(lambda: get_status(cluster, revoked) != 503, "the archive is checked")
         assert get_status(cluster, revoked) == 401
 

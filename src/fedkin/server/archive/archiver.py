@@ -195,7 +195,8 @@ class Archiver:
         if archive.unchecked_start:
             await self.writer.record_start((archive.writer_id, archive.start_count))
         await self.writer.detect_rollback()
-        if list_unarchived_names(context.state):  # A cluster with only copies and rehearsals writes nothing.
+        # A cluster with only copies and rehearsals writes nothing, unless it has named tokens to protect.
+        if list_unarchived_names(context.state) or context.state.cluster.tokens:
             await self.attach_archive()
         if not context.state.cluster.archive.archive_id:
             return
