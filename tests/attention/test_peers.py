@@ -143,3 +143,22 @@ def test_separated_pairs_of_profile_version_4_stay_separate():
     aggregator.run_round(30)
     conflict_weights = [weights @ (inputs % 6 != inputs[0] % 6) for _, inputs, weights in aggregator.history]
     assert np.median(conflict_weights[-12:]) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_chance_cosines_in_few_elements_of_a_large_model_make_no_groups(seed):
+    """The clients are alike, and nearly all of their noise is in 6 of 2,000 elements."""
+    generator, driver = np.random.default_rng(seed), AttentionDriver(np.zeros(2000))
+    deviations = np.where(np.arange(2000) < 6, 1, 0.01)
+    optima = deviations * (3 + generator.standard_normal((30, 2000)))
+    unfiltered = AttentionDriver(np.zeros(2000))
+    unfiltered.attention.constants = unfiltered.attention.constants._replace(min_peer_cosine=2.0)
+    errors = []
+    for each in (driver, unfiltered):
+        models = np.zeros(optima.shape)
+        for pass_index in range(15):
+            for client in np.random.default_rng([seed, pass_index]).permutation(30).tolist():
+                upload = models[client] + 0.3 * (optima[client] - models[client])
+                models[client] = each.sync_model(client, upload)
+        errors.append(np.square(models - 3 * deviations).sum(axis=1).mean())
+    assert errors[0] < 1.15 * errors[1]

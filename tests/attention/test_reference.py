@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.attention.fleet import AttentionDriver
-from tests.attention.reference import compute_reference_weights, select_reference_peers
+from tests.attention.reference import compute_reference_weights, find_lagging_uploads, select_reference_peers
 
 
 def decode_directions(masks):
@@ -28,6 +28,10 @@ def compute_expected_weights(driver, client, upload, updates):
     clients = [other for other in driver.uploads if other != client]
     sketch = driver.compute_sketch(upload).astype(np.float64)
     updates[client].append(sketch - models[client])
+    if clients:
+        latest_updates = [updates[other][-1] for other in clients]
+        is_lagging = find_lagging_uploads(sketch, uploads[clients], latest_updates, attention.constants)
+        clients = np.array(clients)[~is_lagging].tolist()
     if not clients:
         return np.eye(len(rows))[client], False
     profile = np.frombuffer(driver.select_neighbors(client, upload).profile, rows.dtype)[0]
@@ -50,6 +54,7 @@ def compute_expected_weights(driver, client, upload, updates):
         step_signs=np.where(is_negative, -1, 1) * (rows["step_product"][clients, None] > 0),
         reciprocal_weights=(rows["link_weights"] * (rows["links"] == client)).sum(axis=1)[clients] / 255,
         noises=rows["noise"][clients],
+        rates=rows["training_rate"][clients],
         directions=decode_directions(rows["trajectory"]["direction"][clients]),
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
@@ -63,6 +68,7 @@ def compute_expected_weights(driver, client, upload, updates):
         sketch,
         models[client],
         uploads[client] - models[client],
+        float(rows["noise"][client]) * (rows["link_count"][client] > 0),
         float(profile["training_rate"]),
         np.clip(probe_rate, attention.constants.min_rate, 1),
         (float(profile["traits"]["foreign_share"]), float(profile["traits"]["foreign_energy"])),

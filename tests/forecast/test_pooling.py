@@ -277,7 +277,7 @@ def measure_new_stores(seed):
 
 
 def test_new_stores_learn_from_mature_stores_of_their_type():
-    """A processor's rounding moves one chain's type share by 0.05, so six are averaged. Chance is 0.43."""
+    """A processor's rounding moves one chain's type share by 0.02, so six are averaged. Chance is 0.43."""
     mature_shares, type_shares, error_ratios = np.array(list(map(measure_new_stores, range(6)))).T
     assert mature_shares.min() > 0.4
     assert type_shares.mean() > 0.7 and type_shares.min() > 0.6

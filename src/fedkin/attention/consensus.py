@@ -10,10 +10,11 @@ import math
 import numpy as np
 
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.directions import WORD_COUNT
-from fedkin.attention.kernels import compile_kernel, count_nonzero
+from fedkin.attention.directions import WORD_COUNT, decode_direction
+from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
 from fedkin.attention.profiles import ClientIndexes, Profiles
-from fedkin.attention.sketch import SKETCH_SIZE
+from fedkin.attention.query import Query
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.compiled.vectors import count_bits
 
 _COSINE_ATTENUATION = 0.8
@@ -40,6 +41,45 @@ def measure_retention(rows: Profiles, clients: ClientIndexes, constants: Adaptiv
         return 0.0
     # Networks amplify their initial parameters, whether or not their clients are alike.
     return (min(retained, initial) / count) ** 2
+
+
+@compile_kernel
+def remove_other_group(
+    rows: Profiles, clients: ClientIndexes, query: Query, constants: AdaptiveConstants
+) -> ClientIndexes:
+    """Return `clients`, or only the isolated ones if the rest agree on something that the querying one lacks.
+
+    One noisy upload shows little, so all isolated ones are judged together. They contain no recent blend.
+    """
+    directions, total = np.empty((len(clients), SKETCH_SIZE), np.float32), np.zeros(SKETCH_SIZE, np.float32)
+    isolated, isolated_count, member_count = np.empty_like(clients), 0, 0
+    for client_index in clients:
+        trajectory = rows[client_index]["trajectory"]
+        if trajectory["isolation_count"]:
+            isolated[isolated_count], isolated_count = client_index, isolated_count + 1
+        else:
+            decode_direction(trajectory["direction"], 1.0, directions[member_count])
+            total += directions[member_count]
+            member_count += 1
+    own_score = _measure_agreement(query.sketch, total)
+    if member_count < 2 or own_score >= constants.rejoining_consensus:
+        return clients
+    member_score, score_sum, score_count = 0.0, own_score, 1
+    for direction in directions[:member_count]:
+        member_score += _measure_agreement(direction, total - direction) / member_count
+    for client_index in isolated[:isolated_count]:
+        if client_index != query.client_index:
+            score_sum += _measure_agreement(rows[client_index]["sketch"], total)
+            score_count += 1
+    margin = max(member_score / 2, constants.rejoining_consensus / math.sqrt(score_count))
+    return isolated[:isolated_count] if score_sum / score_count < member_score - margin else clients
+
+
+@compile_kernel
+def _measure_agreement(direction: Sketch, total: Sketch) -> float:
+    """Return their product, in standard deviations of that with random signs in `direction`."""
+    products = direction * total
+    return float(products.sum() / math.sqrt(max(compute_dot(products, products), 1.0)))
 
 
 @compile_kernel

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
+from fedkin.compiled.vectors import count_bits
 
 Direction: TypeAlias = NDArray[np.uint32]
 
@@ -46,6 +47,15 @@ def decode_direction(direction: Direction, scale: float, output: Sketch) -> None
         for bit in range(32):
             value = -magnitude if negative >> bit & 1 else magnitude
             output[32 * word + bit] = value if large >> bit & 1 else np.float32(0)
+
+
+@compile_kernel
+def count_large_elements(direction: Direction) -> int:
+    """Return 0 if the direction is unknown."""
+    count = 0
+    for word in range(WORD_COUNT):
+        count += count_bits(direction[WORD_COUNT + word])
+    return count
 
 
 @compile_kernel

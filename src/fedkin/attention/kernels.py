@@ -43,6 +43,16 @@ def count_nonzero(vector: Float32Array) -> int:
 
 
 @compile_kernel
+def estimate_element_count(vector: Float32Array) -> float:
+    """Return the length of a Gaussian vector whose energy is as concentrated, at most the nonzero count."""
+    square_sum = fourth_power_sum = 0.0
+    for value in vector:
+        square = np.float64(value) ** 2
+        square_sum, fourth_power_sum = square_sum + square, fourth_power_sum + square * square
+    return min(3 * square_sum**2 / fourth_power_sum, count_nonzero(vector))
+
+
+@compile_kernel
 def quantize_vector(vector: Float32Array, output: NDArray[np.int8]) -> float:
     """Fill `output` and return the scale for which output * scale approximates `vector`."""
     # Magnitudes have the order of their bits. LLVM vectorizes a maximum of integers, but not of floats.

@@ -11,11 +11,11 @@ import math
 
 import numpy as np
 
-from fedkin.attention.consensus import measure_consensus, measure_retention
+from fedkin.attention.consensus import measure_consensus, measure_retention, remove_other_group
 from fedkin.attention.constants import AdaptiveConstants
 from fedkin.attention.directions import compute_direction_cosine, encode_direction
-from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero
-from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, sum_with_signs
+from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero, find_ranked_value
+from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, compute_model, sum_with_signs
 from fedkin.attention.query import Query, Weights
 from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import TableArrays
@@ -27,16 +27,18 @@ _MAX_SAMPLE_SIZE = 128
 _TYPICAL_BLEND_SIZE = 32
 _MIN_STEP_RATIO = 0.005
 """A step below this fraction of the probe would measure only the rounding of the residual."""
+_DEVIATIONS_PER_MEDIAN = 1.48
+"""The standard deviation of a normal distribution over its median absolute deviation."""
+_MAX_RETAINING_RATE = 0.7
+"""Training with a higher rate replaces the model from which it starts."""
 _MAX_ROUNDING_RATIO = 1e-3
 """A squared change up to this fraction of the initial energy can be the rounding of an untrained upload."""
 
 
 @compile_kernel
-def update_trajectory(
-    previous: Profile, query: Query, constants: AdaptiveConstants, profile: Profile
-) -> None:
+def update_trajectory(rows: Profiles, query: Query, constants: AdaptiveConstants, profile: Profile) -> None:
     """Add to the trajectory in `profile` the measurements of a new upload that need no neighbors."""
-    trajectory, update = profile["trajectory"], query.update
+    previous, trajectory, update = rows[query.client_index], profile["trajectory"], query.update
     if abs(previous["probe_step_product"]) > _MIN_STEP_RATIO * SKETCH_SIZE * previous["probe_scale"]:
         change = previous["probe_update_product"] - sum_with_signs(previous["probe_signs"], update)
         memory, scale = constants.probe_memory, np.float64(previous["probe_scale"])
@@ -64,6 +66,22 @@ def update_trajectory(
         is_first = not previous["version"] or previous_energy <= rounding
         trajectory["has_first_direction"] = is_first and energy > rounding
         trajectory["direction_cosine"] = profile["traits"]["initial_cosine"] if is_first else 0.0
+        if is_first and _starts_from_cloud_model(rows, query):
+            trajectory["direction"][:], trajectory["direction_cosine"] = 0, 0.0
+
+
+@compile_kernel
+def _starts_from_cloud_model(rows: Profiles, query: Query) -> bool:
+    """Return whether a first upload has more of the nearest candidate's blend than one pass can learn."""
+    clients, distances, _ = query.candidates
+    if not len(clients):
+        return False
+    row = rows[clients[np.argmin(distances)]]
+    if row["trajectory"]["comparison_count"] < 2 or not row["probe_scale"] > 0:
+        return False
+    model, rate = compute_model(row), get_probe_rate(row, 0.0)
+    min_product = (1 + rate) / 2 * compute_dot(model, model)
+    return rate < _MAX_RETAINING_RATE and compute_dot(model, query.sketch) > min_product
 
 
 @compile_kernel
@@ -94,11 +112,15 @@ def update_isolation(
     table: TableArrays,
     query: Query,
     shortlist: ClientIndexes,
+    near_clients: ClientIndexes,
     weights: Weights,
     constants: AdaptiveConstants,
     profile: Profile,
 ) -> None:
-    """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation."""
+    """Compare a new upload with the neighbors that `weights` proposes, and begin or end an isolation.
+
+    `near_clients` is the part of `shortlist` that determines the noise level.
+    """
     rows, trajectory, candidate_count = table.rows, profile["trajectory"], len(query.candidates.clients)
     energy = _measure_kinship(rows, query, weights, constants, profile)
     if not trajectory["isolation_count"] or not profile["training"]["change_energy"]:
@@ -109,11 +131,14 @@ def update_isolation(
     is_persistent = trajectory["persistence"] > min(max(2 * deviation, constants.min_persistence), 0.75)
     if trajectory["isolation_count"]:
         is_related = _get_kinship(profile) > min(constants.rejoining_kinship + chance, 0.85)
-        has_peer = trajectory["isolation_count"] == 1 and (is_related or not is_persistent)
+        has_peer = trajectory["isolation_count"] == 1 and (
+            is_related or not is_persistent or _has_clear_peer(rows, query, shortlist, constants, profile)
+        )
         sample = _sample_unrelated_clients(table, query.client_index, constants)
         can_replace = _can_replace_direction(query.sketch, constants.min_common_change_ratio, profile)
         if can_replace and _has_learned_common_part(rows, query, sample, constants, profile):
             _replace_direction(query.sketch, profile)
+        sample = remove_other_group(rows, sample, query, constants)
         if has_peer or _has_consensus(rows, sample, constants.rejoining_consensus, constants, profile):
             trajectory["isolation_count"] = 0
         return
@@ -125,12 +150,45 @@ def update_isolation(
     # Among two or three clients, each one's own part of the average looks shared, and there is less to gain.
     margin = constants.small_fleet_margin * max(1 / candidate_count - 0.2, 0)
     min_kinship = constants.min_kinship + margin + constants.chance_gain * chance
-    if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, shortlist, min_kinship):
+    if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, near_clients, min_kinship):
+        return
+    # Too long a horizon makes two or three alike clients look opposed. Their first uploads still agree.
+    group = np.append(near_clients, query.client_index)
+    if len(group) <= 3 and measure_consensus(rows, group) >= constants.min_significance:
+        return
+    if _has_clear_peer(rows, query, shortlist, constants, profile):
         return
     sample = _sample_unrelated_clients(table, query.client_index, constants)
     if not _has_consensus(rows, sample, constants.min_consensus, constants, profile):
         # Until its training has undone the blends, a client still resembles its former neighbors.
         trajectory["isolation_count"] = int(2 * trajectory["horizon"]) + 4
+
+
+@compile_kernel
+def _has_clear_peer(
+    rows: Profiles, query: Query, shortlist: ClientIndexes, constants: AdaptiveConstants, profile: Profile
+) -> bool:
+    """Return whether one candidate's unblended upload resembles the client's far more than most do.
+
+    The kinship misses such a peer, since unrelated neighbors dilute it and its running mean lags.
+    """
+    if len(shortlist) < 3:
+        return False
+    own = query.sketch + np.float32(profile["trajectory"]["horizon"]) * query.update
+    cosines, other = np.empty(len(shortlist)), np.empty(SKETCH_SIZE, np.float32)
+    for position, client_index in enumerate(shortlist):
+        row = rows[client_index]
+        factor = row["trajectory"]["horizon"] * row["residual_scale"]
+        for index in range(SKETCH_SIZE):
+            other[index] = row["sketch"][index] + factor * np.float32(row["residual"][index])
+        energy = compute_dot(own, own) * compute_dot(other, other)
+        cosines[position] = compute_dot(own, other) / math.sqrt(energy + _TINY)
+    rank = (len(cosines) - 1) // 2
+    median = find_ranked_value(cosines, rank)
+    spread = _DEVIATIONS_PER_MEDIAN * find_ranked_value(np.abs(cosines - median), rank)
+    chance = max(spread, 1 / math.sqrt(count_nonzero(own) + 1)) * math.sqrt(2 * math.log(len(cosines)))
+    median = max(median, 0.0)
+    return bool(cosines.max() > median + (1 - median) * constants.min_peer_kinship + chance)
 
 
 @compile_kernel
@@ -213,13 +271,13 @@ def _has_consensus(
 
 
 @compile_kernel
-def _is_noise_level_valid(rows: Profiles, shortlist: ClientIndexes, min_kinship: float) -> bool:
-    """Return whether most candidates have related neighbors, so that their median noise is really noise.
+def _is_noise_level_valid(rows: Profiles, near_clients: ClientIndexes, min_kinship: float) -> bool:
+    """Return whether most near clients have related neighbors, so that their median noise is really noise.
 
     The objective then judges the client by it. One that differs from them may just have little data.
     """
     balance = 0
-    for client_index in shortlist:
+    for client_index in near_clients:
         row = rows[client_index]
         if row["trajectory"]["comparison_count"]:
             is_related = not row["trajectory"]["isolation_count"] and _get_kinship(row) >= min_kinship

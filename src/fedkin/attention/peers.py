@@ -14,7 +14,7 @@ from fedkin.attention.directions import compute_direction_cosine, encode_directi
 from fedkin.attention.kernels import (
     compile_kernel,
     compute_dot,
-    count_nonzero,
+    estimate_element_count,
     find_smallest,
     quantize_vector,
 )
@@ -85,7 +85,8 @@ def select_peers(
             and _compute_update_cosine(profile, rows[clients[nearest[rank]]]) > constants.min_update_cosine
         ):
             best_cosine = max(best_cosine, _compute_centered_cosine(own, positions[rank], center))
-    chance = math.sqrt(2 * math.log(count + 1) / count_nonzero(query.update))
+    # An update that lies in a few elements has large cosines by chance, whatever the size of the model.
+    chance = math.sqrt(2 * math.log(count + 1) / estimate_element_count(query.update))
     if best_cosine <= max(constants.min_peer_cosine, constants.peer_chance_gain * chance):
         return query.candidates
     min_alignment = constants.min_peer_cosine * math.sqrt(update_energy)

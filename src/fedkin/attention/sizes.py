@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.directions import WORD_COUNT
-from fedkin.attention.kernels import Float64Array, compile_kernel, find_smallest
+from fedkin.attention.directions import WORD_COUNT, count_large_elements
+from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot, find_smallest
 from fedkin.attention.profiles import ClientIndexes, Profile, Profiles
 from fedkin.compiled.vectors import count_bits
 
@@ -39,6 +39,8 @@ def weight_by_size(
             factors[index] = (stated_sizes[client_index] / stated_sizes[own_index]) ** constants.size_exponent
     else:
         factors = _estimate_size_factors(rows, clients, weights, constants, profile)
+    if factors.max() > 1:
+        _reduce_unlike_factors(rows, clients, weights, constants, profile, factors)
     total = largest = weighted_total = 0.0
     for index in range(len(clients)):
         total, largest = total + weights[index], max(largest, weights[index])
@@ -46,6 +48,33 @@ def weight_by_size(
     self_weight = max(1 - total, largest)
     for index in range(len(clients)):
         weights[index] *= factors[index] * ((self_weight + total) / (self_weight + weighted_total))
+
+
+@compile_kernel
+def _reduce_unlike_factors(
+    rows: Profiles,
+    clients: ClientIndexes,
+    weights: Float64Array,
+    constants: AdaptiveConstants,
+    profile: Profile,
+    factors: Float64Array,
+) -> None:
+    """Lower the `factors` above 1 of inputs that resemble the client far less than its other inputs do.
+
+    More data removes noise, so it raises the cosine of an alike upload. It does not remove a difference.
+    """
+    lengths, mean_length = np.zeros(len(clients)), 0.0
+    for index in np.flatnonzero(weights):
+        sketch = rows[clients[index]]["sketch"]
+        norm = math.sqrt(compute_dot(sketch, sketch) + 1e-60)
+        # The own upload's length along this one is proportional to their cosine.
+        lengths[index] = compute_dot(profile["sketch"], sketch) / norm
+        mean_length += weights[index] * lengths[index]
+    if mean_length > 0:
+        low, high = constants.min_size_cosine_ratio, constants.full_size_cosine_ratio
+        ratios = lengths * (weights.sum() / mean_length)
+        for index in np.flatnonzero(factors > 1):
+            factors[index] **= min(max((ratios[index] - low) / (high - low), 0.0), 1.0)
 
 
 @compile_kernel
@@ -60,15 +89,20 @@ def _estimate_size_factors(
 
     Those contain no blend. The cosine between two alike ones is the product of their cosines with the true
     direction, so an upload with little noise agrees better with all others than they do with each other.
+    An input without a direction has the median size.
     """
-    factors, chosen = np.ones(len(clients)), np.flatnonzero(weights)
-    count = len(chosen) + 1
+    factors, chosen, chosen_count = np.ones(len(clients)), np.empty(len(clients), np.int64), 0
+    for index, client_index in enumerate(clients):
+        if weights[index] > 0 and count_large_elements(rows[client_index]["trajectory"]["direction"]):
+            chosen[chosen_count], chosen_count = index, chosen_count + 1
+    has_own_direction = count_large_elements(profile["trajectory"]["direction"]) > 0
+    count = chosen_count + has_own_direction
     if count < _MIN_INPUT_COUNT:
         return factors
     masks = np.empty((count, 2 * WORD_COUNT), np.uint32)
     for rank in range(count):
         trajectory = (
-            rows[clients[chosen[rank]]]["trajectory"] if rank < len(chosen) else profile["trajectory"]
+            rows[clients[chosen[rank]]]["trajectory"] if rank < chosen_count else profile["trajectory"]
         )
         for word in range(2 * WORD_COUNT):
             masks[rank, word] = trajectory["direction"][word]
@@ -79,9 +113,9 @@ def _estimate_size_factors(
             max((scores[rank] - constants.agreement_margin) / median_score, 1.0)
             ** constants.agreement_exponent
         )
-    for rank, index in enumerate(chosen):
-        factors[index] = scores[rank] / scores[-1]
-    return factors
+    for rank in range(chosen_count):
+        factors[chosen[rank]] = scores[rank]
+    return factors / scores[-1] if has_own_direction else factors
 
 
 @compile_kernel

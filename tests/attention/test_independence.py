@@ -1,0 +1,219 @@
+"""A client keeps its peers and gets no average of unlike ones, whoever else joins, idles or goes offline."""
+
+import numpy as np
+import pytest
+
+from fedkin.protocol.messages import FederationSettings
+from tests.attention.fleet import AttentionDriver
+from tests.attention.member_fleet import Member, MemberFleet
+
+seeds = pytest.mark.parametrize("seed", range(6))
+
+
+def draw_values(seed, *choices):
+    generator = np.random.default_rng([seed, 99])
+    return [values[generator.integers(len(values))] for values in choices]
+
+
+def create_groups(group_count, size, row_count, first_group=0, first_pass=0):
+    groups = range(first_group, first_group + group_count)
+    return [Member(group, row_count, first_pass) for group in groups for _ in range(size)]
+
+
+@seeds
+def test_distant_clients_hardly_change_the_weights_of_a_group(seed):
+    size, other_count, other_size, feature_count = draw_values(
+        seed, [2, 3, 5, 12], [1, 3], [10, 20], [100, 200]
+    )
+    group, results = create_groups(1, size, 2 * feature_count), []
+    for other_row_count in (None, feature_count, 20 * feature_count):
+        others = create_groups(other_count, other_size, other_row_count, 1) if other_row_count else []
+        fleet = MemberFleet(group + others, seed, feature_count)
+        weights = fleet.run_passes(50)[-20:]
+        assert fleet.sum_unlike_weights(weights)[:, :size].mean() < 0.05
+        results.append(
+            [fleet.sum_peer_weights(weights)[:, :size].mean(), fleet.compute_errors()[:size].mean()]
+        )
+    peer_weights, errors = np.transpose(results)
+    assert np.ptp(peer_weights) < 0.12 and errors.max() < 1.06 * errors[0]
+
+
+@seeds
+@pytest.mark.parametrize("rate_factor", [0, 0.01, 0.1])
+def test_clients_that_hardly_train_stay_in_their_group(seed, rate_factor):
+    group_count, size, idle_share, has_new_rows = draw_values(seed, [3, 6], [3, 5, 8], [0, 0.5, 0.8], [0, 1])
+    fleet = MemberFleet(create_groups(group_count, size, 100), seed, has_new_rows=has_new_rows)
+    fleet.run_passes(40)
+    errors = fleet.compute_errors()
+    fleet.learning_rates[: max(1, int(idle_share * size))] *= rate_factor
+    assert fleet.sum_unlike_weights(fleet.run_passes(50))[:, :size].mean(axis=0).max() < 0.04
+    # Without the training of its peers, a client is at worst on its own.
+    max_error = 1.2 * max(errors[:size].max(), fleet.compute_errors(is_local=True)[size - 1])
+    assert fleet.compute_errors()[:size].max() < max_error
+
+
+@seeds
+def test_active_clients_keep_each_other_while_most_of_their_group_idles(seed):
+    size, active_count = draw_values(seed, [10, 20], [2, 3])
+    fleet = MemberFleet(create_groups(2, size, 150), seed)
+    fleet.run_passes(30)
+    fleet.learning_rates[active_count:size] = 0
+    weights = fleet.run_passes(60)[-20:, :active_count, :active_count]
+    assert (weights.sum(axis=2) - weights.diagonal(axis1=1, axis2=2)).mean() > 0.2
+
+
+def measure_frequent_client(seed, initial_pass_count):
+    """Return its mean error over that of training alone, and its mean weight on unlike clients."""
+    size, sync_count = draw_values(seed, [3, 6], [50, 100])
+    fleet, results = MemberFleet(create_groups(3, size, 50), seed, 100, 0.1, 0.03, has_new_rows=True), []
+    fleet.run_passes(initial_pass_count)
+    for sync_index in range(400):
+        if sync_index % sync_count == 0:
+            fleet.run_passes(1)
+        fleet.sync_client(0)
+        ratio = fleet.compute_errors()[0] / fleet.compute_errors(is_local=True)[0]
+        results.append([ratio, fleet.sum_unlike_weights(fleet.weights)[0]])
+    return np.mean(results[100:], axis=0)
+
+
+@seeds
+def test_client_that_syncs_far_more_often_than_its_peers_does_as_well_as_alone(seed):
+    error_ratio, unlike_weight = measure_frequent_client(seed, 20)
+    assert error_ratio < 1.4 and unlike_weight < 0.005
+
+
+@pytest.mark.xfail(strict=True, reason="new uploads of untrained clients count as its peers' noise")
+def test_client_that_syncs_far_more_often_than_untrained_peers_does_as_well_as_alone():
+    assert max(measure_frequent_client(seed, 0)[0] for seed in range(4)) < 1.4
+
+
+@seeds
+@pytest.mark.parametrize("has_new_rows", [False, True])
+def test_frozen_uploads_of_untrained_peers_do_not_hold_a_client_back(seed, has_new_rows):
+    size, other_count, pass_count, rate = draw_values(seed, [3, 6, 20], [0, 12], [2, 4, 8], [0.02, 0.04])
+    members = create_groups(1, size, 50 if has_new_rows else 600) + create_groups(1, other_count, 50, 1)
+    fleet = MemberFleet(members, seed, 100, 0.1, rate, has_new_rows)
+    fleet.run_passes(pass_count)
+    fleet.run_passes(200, absent_clients=range(1, size))
+    assert fleet.compute_errors()[0] < 1.3 * fleet.compute_errors(is_local=True)[0]
+
+
+@seeds
+@pytest.mark.parametrize("has_new_rows", [False, True])
+def test_frozen_uploads_do_not_hold_a_client_whose_data_changes(seed, has_new_rows):
+    size, change = draw_values(seed, [3, 6, 20], [0.3, 0.6])
+    fleet = MemberFleet(create_groups(2, size, 300), seed, 100, 0.1, 0.04, has_new_rows)
+    fleet.run_passes(70)
+    fleet.coefficients[0] += change * np.random.default_rng(seed).normal(size=100) / 10
+    fleet.draw_rows(0)
+    fleet.run_passes(150, absent_clients=range(1, size))
+    assert fleet.compute_errors()[0] < 1.3 * fleet.compute_errors(is_local=True)[0]
+
+
+@seeds
+def test_frozen_uploads_of_converged_peers_keep_their_weight(seed):
+    (size,) = draw_values(seed, [3, 6, 20])
+    fleet = MemberFleet(create_groups(2, size, 150), seed)
+    fleet.run_passes(50)
+    error = fleet.compute_errors()[0]
+    fleet.run_passes(100, absent_clients=range(1, size))
+    assert fleet.compute_errors()[0] < 1.1 * error < fleet.compute_errors(is_local=True)[0]
+
+
+@seeds
+def test_isolation_ends_within_a_few_syncs_of_the_arrival_of_peers(seed):
+    distinct_count, peer_count, row_count = draw_values(seed, [6, 10, 24], [1, 2, 3], [150, 200])
+    members = create_groups(distinct_count, 1, row_count) + create_groups(1, peer_count, row_count, 0, 30)
+    fleet = MemberFleet(members, seed, noise_deviation=0.5)
+    assert fleet.run_passes(30)[-1, 0, 0] == 1
+    weights = fleet.run_passes(50)
+    assert (fleet.sum_peer_weights(weights)[12:, 0] > 0.1).mean() > 0.9
+    assert fleet.compute_errors()[0] < 0.95 * fleet.compute_errors(is_local=True)[0]
+    assert np.diagonal(weights, axis1=1, axis2=2)[:, 1:distinct_count].mean() > 0.95
+
+
+@seeds
+@pytest.mark.parametrize("row_count", [32, 400])
+def test_new_group_ends_no_isolation(seed, row_count):
+    distinct_count, size, group_count = draw_values(seed, [8, 12, 24], [6, 12, 30], [1, 1, 2])
+    members = create_groups(distinct_count, 1, 400) + create_groups(group_count, size, row_count, 100, 30)
+    fleet = MemberFleet(members, seed)
+    assert (fleet.run_passes(30)[-1].diagonal()[:distinct_count] == 1).all()
+    weights = fleet.run_passes(30)
+    assert np.diagonal(weights, axis1=1, axis2=2)[:, :distinct_count].mean() > 0.95
+    assert fleet.sum_peer_weights(weights)[-5:, distinct_count:].mean() > 0.5
+
+
+@seeds
+@pytest.mark.parametrize("has_new_rows", [False, True])
+def test_noisy_group_does_not_keep_distinct_clients_averaged(seed, has_new_rows):
+    distinct_count, size = draw_values(seed, [8, 12, 24], [12, 20])
+    members = create_groups(distinct_count, 1, 32 if has_new_rows else 400) + create_groups(1, size, 32, 100)
+    fleet = MemberFleet(
+        members, seed, learning_rate=0.05 if has_new_rows else 0.15, has_new_rows=has_new_rows
+    )
+    weights = fleet.run_passes(60)
+    assert np.median((fleet.compute_errors() / fleet.compute_errors(is_local=True))[:distinct_count]) < 1.1
+    assert fleet.sum_peer_weights(weights)[-5:, distinct_count:].mean() > 0.5
+
+
+@seeds
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_broken_upload_of_the_only_peer_gets_no_weight(seed, is_offline):
+    is_reset, length, has_new_rows = draw_values(seed, [False, False, True], [1, 3, 30], [False, True])
+    fleet = MemberFleet(create_groups(1, 2, 400), seed, noise_deviation=0.1, has_new_rows=has_new_rows)
+    fleet.run_passes(40)
+    error, noise = fleet.compute_errors()[0], np.random.default_rng(seed).normal(size=100) / 10
+    fleet.sync_client(1, -fleet.models[1] if is_reset else length * noise)
+    for _ in range(40):
+        fleet.run_passes(1, absent_clients=[1] * is_offline)
+        assert fleet.compute_errors()[0] < 1.5 * error
+    assert is_offline or fleet.weights[0, 1] > 0.3
+
+
+@seeds
+def test_stated_size_gives_unrelated_clients_no_large_weight(seed):
+    group_count, size, stated_size = draw_values(seed, [1, 2], [4, 10], [200, 5000])
+    members = create_groups(1, 2, 2000, 100) + create_groups(group_count, size, 150)
+    sizes = {"0": stated_size, "1": stated_size}
+    fleet = MemberFleet(members, seed, noise_deviation=0.5, learning_rate=0.4, client_sizes=sizes)
+    assert fleet.run_passes(60)[20:, 2:, :2].sum(axis=2).max() < 0.15
+
+
+@seeds
+def test_client_that_starts_from_a_cloud_model_does_not_count_as_large(seed):
+    size, feature_count = draw_values(seed, [10, 20], [200, 500])
+    members = [*create_groups(1, size, 32), Member(0, 16, first_pass=60)]
+    fleet = MemberFleet(members, seed, feature_count, 0.5, 0.05, has_new_rows=True)
+    fleet.run_passes(60)
+    fleet.models[-1] = fleet.models[0]
+    assert fleet.run_passes(70)[-20:, :-1, -1].mean() < 1.5 / (size + 1)
+
+
+def test_inputs_without_a_direction_keep_their_weight():
+    """The published rules store no direction."""
+    fleet = MemberFleet(create_groups(3, 15, 400), 0, weighting_rule="fedamp")
+    for pass_index in range(4):
+        if pass_index == 3:
+            fleet.driver.attention.settings = FederationSettings()
+        for client in range(45):
+            fleet.sync_client(client)
+    assert np.count_nonzero(fleet.weights, axis=1).min() >= 12
+
+
+@pytest.mark.parametrize("seed", [27, 33, 103, 178, 299])
+def test_client_with_one_alike_peer_keeps_a_neighbor(seed):
+    """The uploads are those of the burst benchmark, whose checker relies on this. Each seed lost a peer."""
+    generator, shares = np.random.default_rng(seed), 1 / np.arange(1, 25)
+    client_count = generator.choice([3, 5, 8, 12, 19, 23, 40])
+    groups = generator.choice(24, client_count, p=shares / shares.sum())
+    positions = 2 * generator.standard_normal((24, 500))[groups]
+    positions += 0.8**0.5 * generator.standard_normal(positions.shape)
+    driver, has_had_peer = AttentionDriver(np.zeros(500)), np.zeros(client_count, bool)
+    for _ in range(40 * client_count):
+        client = int(generator.integers(client_count))
+        neighbors = driver.sync(
+            client, positions[client] + 0.2**0.5 * generator.standard_normal(500)
+        ).neighbors
+        assert neighbors or not has_had_peer[client]
+        has_had_peer[client] |= bool(neighbors) and groups[neighbors[0]] == groups[client]
