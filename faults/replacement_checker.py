@@ -73,8 +73,22 @@ def _check_copies(history: ReplacementHistory) -> Iterator[str]:
         assert info.replacement
         if info.replacement.is_exact and (info.digest, info.lineage) != (source.digest, source.lineage):
             yield f"{info} differs from its source, {source}"
-        if not set(map(_get_key, info.lineage)) <= set(map(_get_key, source.lineage)):
+        is_subset = set(map(_get_key, info.lineage)) <= set(map(_get_key, source.lineage))
+        if not (is_subset or _is_unblended_upload(info, source)):
             yield f"{info} has an input that its source lacks: {source}"
+
+
+def _is_unblended_upload(info: ModelInfo, source: ModelInfo) -> bool:
+    """Whether a rollback has restored only an upload of the client that follows its source version."""
+    return (
+        bool(info.replacement and info.replacement.kind == "rollback")
+        and [entry.client_id for entry in info.lineage] == [info.client_id]
+        and all(
+            entry.sequence < info.lineage[0].sequence
+            for entry in source.lineage
+            if entry.client_id == info.client_id
+        )
+    )
 
 
 def _check_rollbacks(history: ReplacementHistory) -> Iterator[str]:
@@ -83,7 +97,7 @@ def _check_rollbacks(history: ReplacementHistory) -> Iterator[str]:
             yield f"{rollback} has created no version"
         for info, source in (history.copies[rollback.client_id, each] for each in rollback.versions):
             assert info.replacement
-            if any(entry.round_id > rollback.round_id for entry in source.lineage):
+            if any(entry.round_id > rollback.round_id for entry in (*source.lineage, *info.lineage)):
                 yield f"{rollback} has copied a later version: {source}"
             for sync in history.syncs:
                 if not (sync.model and sync.model.receipt):

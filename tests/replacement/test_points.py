@@ -98,12 +98,13 @@ def test_round_among_forgotten_rollbacks_is_refused(cluster, name):
         fleet.roll_back(to_round=round_id)
 
 
-def test_rebuilt_model_counts_toward_its_own_round(cluster, name):
+@pytest.mark.parametrize("option", ["to", "to_round"])
+def test_rebuilt_model_counts_toward_its_own_round(cluster, name, option):
     fleet = Fleet(cluster, name, 3)
-    round_id = fleet.run_rounds(3)
+    targets = {"to_round": fleet.run_rounds(3), "to": get_separated_time()}
     assert "store-0" in list_input_ids(fleet.models[2])
     cluster.admin.erase_client(name, "store-0", confirm="store-0")
-    fleet.roll_back(to_round=round_id)
+    fleet.roll_back(**{option: targets[option]})
     replacement = fleet.clients[2].get_model().replacement
     assert (replacement.source_version, replacement.is_exact) == (fleet.models[2].version, False)
 

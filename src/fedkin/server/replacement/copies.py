@@ -64,7 +64,7 @@ def plan_copy(
     federation: Federation, client: Client, source: Source, uploads: Mapping[int, Upload]
 ) -> CopyPlan:
     """Leave out the inputs that a new version of `client` cannot have, and those that `uploads` lacks."""
-    model, is_exact = source.model, not (source.upload or source.is_erased or source.is_expired)
+    model, is_exact = source.model, not (source.upload or source.is_inexact or source.is_expired)
     upload_ids, all_weights = (model.get_upload_ids(), model.get_weights()) if model else ([], [])
     has_expired_input = source.is_expired
     if source.upload and _is_readable(federation, uploads.get(source.upload.upload_id)):

@@ -10,6 +10,7 @@ from fedkin.ledger.history.queries import ROWS_PER_PAGE, History
 from fedkin.ledger.history.rows import MAX_KEY, create_models
 from fedkin.ledger.replacement_types import RollbackPoint
 from fedkin.ledger.rules.replacement import MAX_REPLACEMENT_COUNT
+from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client, Federation, Model, Upload
 
 _FIRST_SCAN_POSITION_COUNT = 64
@@ -24,7 +25,8 @@ class Source(NamedTuple):
     version: int
     model: Model | None
     """None for the initial parameters, and if the lineage is erased or expired."""
-    is_erased: bool = False
+    is_inexact: bool = False
+    """Whether a read at the point may have returned another model."""
     is_expired: bool = False
     upload: Upload | None = None
     """The client's latest upload at the point, if no version had it yet."""
@@ -71,7 +73,7 @@ def add_unblended_uploads(
 
     def add_upload(source: Source) -> Source:
         client, first = source.client, uploads.get(source.model.own_upload_id) if source.model else None
-        if source.is_erased or source.is_expired or (source.model and not first):
+        if source.is_expired or (source.model and not first):
             return source
         floor = max(
             client.erased_sequence,
@@ -106,10 +108,15 @@ def _find_source(
 ) -> Source:
     """`model` is that of `version`, if the caller has it."""
     may_be_copy = _may_be_forgotten_copy(client, version)
+    # An erasure of a copy's inputs gives it the initial parameters, and nothing dates that version.
+    earlier_copies = [each for each in client.replacements if each.version <= version]
+    initial = Source(
+        client, version, None, is_inexact=any(not each.is_initial for each in earlier_copies[-1:])
+    )
     if client.is_initial_version(version) and not may_be_copy:
-        return Source(client, version, None)
+        return initial
     if client.is_version_erased(version):
-        return Source(client, version, None, is_erased=True)
+        return Source(client, version, None, is_inexact=True)
     if not (model := model or client.model) or model.version != version:
         model = next(iter(history.list_models(federation.name, client.client_id, version, 1)), None)
     if may_be_copy and not (model and model.version == version and not model.time_ms):
@@ -117,11 +124,10 @@ def _find_source(
     # A restore skips versions, and gives the next one the same model.
     if model and (model.version == version or model.blend.digest == next_digest):
         if max(model.get_upload_ids()) <= point.upload_id:
-            model = _skip_later_rebuilds(history, federation, point, client, model)
-            return Source(client, model.version, model)
+            return _skip_later_rebuilds(history, federation, point, client, model)
     elif model or not (federation.retention.history_horizon or federation.lifecycle.imported):
-        return Source(client, version, None)  # No lineage is missing, so it had none.
-    elif _precedes_first_upload(history, federation.name, point, client, version):
+        return initial  # No lineage is missing, so it had none.
+    elif _precedes_next_upload(history, federation.name, point, client, version):
         return Source(client, version, None)
     return Source(client, version, None, is_expired=True)
 
@@ -132,35 +138,46 @@ def _may_be_forgotten_copy(client: Client, version: int) -> bool:
     return len(kept) == MAX_REPLACEMENT_COUNT and kept[0].version < version < kept[1].version
 
 
-def _precedes_first_upload(
+def _precedes_next_upload(
     history: History, name: str, point: RollbackPoint, client: Client, version: int
 ) -> bool:
-    """Whether the client had neither an upload nor a copied model, as after its enrollment in a restore."""
-    if any(each.version <= version and not each.is_initial for each in client.replacements):
+    """Whether the client had not uploaded since it last got the initial parameters, which a restore keeps."""
+    copies = [each for each in client.replacements if each.version <= version][-1:]
+    if any(not each.is_initial for each in copies):
         return False
-    first_sequence = max(client.erased_sequence + 1, *client.used_sequences[:1], 1)
-    upload = history.find_upload(name, client.client_id, first_sequence)
-    return upload.upload_id > point.upload_id if upload else first_sequence > client.highest_sequence
+    sequence = max([client.erased_sequence, *(each.sequence for each in copies)]) + 1
+    if sequence > client.highest_sequence:
+        return True
+    if not contains_sequence(client.used_sequences, sequence):
+        sequence = min((each for each in client.used_sequences if each > sequence), default=sequence)
+    upload = history.find_upload(name, client.client_id, sequence)
+    return bool(upload and upload.upload_id > point.upload_id)
 
 
 def _skip_later_rebuilds(
     history: History, federation: Federation, point: RollbackPoint, client: Client, model: Model
-) -> Model:
-    """An upload's first model counts toward the round of its last input, but a further one toward its own."""
-    has_positions = not _is_imported(federation, point.round_id)
+) -> Source:
+    """An upload's first model counts toward the round of its last input, but a further one toward its own.
+
+    An imported model has lost that round, so it stays the source, and counts as inexact.
+    """
+    latest, has_rounds = model, not _is_imported(federation, point.round_id)
     while (
         model.time_ms
         and all(each.version != model.version for each in client.replacements)
         and (
-            federation.get_round_id(model.round_id) > point.round_id
-            if has_positions
-            else model.time_ms > point.time_ms
+            (has_later_time := model.time_ms > point.time_ms)  # The round of a time ends at the next upload.
+            or not has_rounds
+            or federation.get_round_id(model.round_id) > point.round_id
         )
         and (earlier := history.list_models(federation.name, client.client_id, model.version - 1, 1))
-        and earlier[0].own_upload_id == model.own_upload_id
+        and model.own_upload_id in earlier[0].get_upload_ids()
     ):
-        model = earlier[0]
-    return model
+        if not has_later_time and _is_imported(federation, federation.get_round_id(model.round_id)):
+            model = earlier[0]
+        else:
+            latest = model = earlier[0]
+    return Source(client, latest.version, latest, is_inexact=latest.blend.digest != model.blend.digest)
 
 
 def _is_imported(federation: Federation, round_id: int) -> bool:
