@@ -8,8 +8,9 @@ import signal
 import numpy as np
 import pytest
 
-from fedkin import Client, InvalidUploadError, KeyConflictError
+from fedkin import Client, InvalidUploadError, KeyConflictError, UnavailableError
 from fedkin.client.http.transport import Transport
+from fedkin.protocol.file_lock import FileLock
 
 INITIAL = {"passes": np.zeros(4, np.float32)}
 LOCAL = {"local_passes": np.zeros(4, np.float32)}
@@ -134,3 +135,12 @@ def test_local_tensor_whose_dtype_cannot_be_trained_is_refused(federation, value
             local_parameters={"bias": value},
         )
     assert federation.get_status().highest_sequence == 0
+
+
+def test_abandoned_lock_is_released_and_a_held_one_is_reported(federation):
+    client = federation.create_client(timeout_s=0.01)
+    lock = FileLock.try_acquire(client.directory.path / "fit.lock")
+    with pytest.raises(UnavailableError, match="another call of fit"):
+        call_fit(client, 0)
+    del lock
+    assert FileLock.try_acquire(client.directory.path / "fit.lock")

@@ -56,13 +56,40 @@ def test_fine_tuned_model_is_dropped_as_soon_as_the_cloud_model_or_the_rows_outd
         )
 
 
+@pytest.mark.parametrize("new_row_count", [1, 2, 20])
+@pytest.mark.parametrize("first_call_count", [0, 20])
+def test_new_rows_neither_discard_nor_prevent_fine_tuning(first_call_count, new_row_count):
+    """A tracker would need hundreds of calls at this rate."""
+    rows, selector, errors = np.random.default_rng(0).normal(3, 1, (2000, 4)), Selector(), []
+    for index in range(40):
+        count = new_row_count * (index >= first_call_count)
+        selector.update_choice(create_dataset(rows[: 200 + index * count], 0.02, new_row_count=count), CLOUD)
+        errors.append(np.abs(selector.compute_parameters()["mean"] - 3).mean())
+    assert max(errors[20:]) < 0.4
+
+
+@pytest.mark.parametrize("new_row_count", [0, 5])
+@pytest.mark.parametrize("call_count", [0, 1, 20])
+def test_blend_with_an_infinite_loss_is_not_returned(call_count, new_row_count):
+    def compute_loss(parameters, indexes):
+        return np.inf if parameters["mean"][0] > 50 and 19 in indexes else 1.0
+
+    selector, dataset = Selector(), Dataset(lambda parameters, _: parameters, compute_loss, 20, new_row_count)
+    for _ in range(call_count):
+        selector.update_choice(dataset, CLOUD)
+    for index in range(30):
+        selector.models |= {} if index or call_count else {"pending": CLOUD}
+        selector.update_choice(dataset, {"mean": np.full(4, 100, np.float32)})
+        assert selector.compute_parameters()["mean"][0] <= 50
+
+
 @pytest.mark.parametrize("new_row_count", [0, 5])
 def test_extra_passes_are_within_the_documented_bounds(new_row_count):
     selector, pass_counts = Selector(), []
     for _ in range(1000):
         dataset = create_dataset(np.full((10, 4), 3.0), 1e-4, new_row_count=new_row_count)
         selector.update_choice(dataset, CLOUD)
-        pass_counts.append(dataset.pass_count)
+        pass_counts.append(dataset.pass_count - 8 * bool(new_row_count and pass_counts))  # The trackers'.
     assert pass_counts[0] <= 96 and max(pass_counts) <= 768
     assert (np.cumsum(pass_counts) <= 768 + 48 * np.arange(1000)).all()
     assert np.mean(pass_counts[-480:]) <= 8

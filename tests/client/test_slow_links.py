@@ -2,6 +2,7 @@
 
 import asyncio
 import http.client
+import itertools
 import json
 import math
 import re
@@ -15,13 +16,23 @@ import pytest
 
 from faults.shaped_link import DOWN, UP, ShapedLink
 from fedkin.client.http.link import Link
+from fedkin.client.http.transport import Request
 from fedkin.client.sync.base_file import BaseFile
 from fedkin.protocol.differences import DifferenceDeclinedError
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.server.http.differences import BaseLoader
 from fedkin.server.http.partial_bodies import PartialBodies
+from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.client.fixtures import create_federation, single_node
+from tests.client.scripted_server import (
+    CONTINUE,
+    OK,
+    create_error_response,
+    create_response,
+    serve_connections,
+)
+from tests.client.scripted_server import send_request as send_transport_request
 from tests.http.raw_client import read_metrics
 
 __all__ = ["create_federation", "single_node"]
@@ -186,6 +197,45 @@ def test_sync_completes_although_no_connection_carries_a_whole_body(single_node,
     assert model.version == 1
     np.testing.assert_array_equal(model.parameters["weights"], parameters["weights"])
     assert link.byte_counts[UP] < 1.5 * BODY_BYTES and link.byte_counts[DOWN] < 2.5 * BODY_BYTES
+
+
+class RoundRobinLink(ShapedLink):
+    """One address, whose connections go to the nodes in turn."""
+
+    def __init__(self, targets):
+        super().__init__(targets[:1], math.inf)
+        self._ports = itertools.cycle(urlsplit(target).port for target in targets)
+
+    async def _serve_connection(self, port, reader, writer):
+        await super()._serve_connection(next(self._ports), reader, writer)
+
+
+def test_upload_behind_a_round_robin_balancer_returns_to_the_node_with_its_start(create_federation):
+    with LocalCluster(3) as cluster, RoundRobinLink(cluster.endpoints) as link:
+        link.draw_limits = lambda: (0.3 * BODY_BYTES, math.inf)
+        client = create_federation(cluster, draw_parameters(0)).create_client(proxies=[link], timeout_s=60)
+        assert client.upload(draw_parameters(1)).sequence == 1
+    assert link.byte_counts[UP] < 1.5 * BODY_BYTES
+
+
+async def test_upload_that_a_node_ends_for_its_slowness_continues_past_the_deadline(monkeypatch):
+    monkeypatch.setattr("fedkin.client.http.attempt.MIN_SLOW_BODY_S", 0.0, raising=False)
+    monkeypatch.setattr("fedkin.client.http.call.MAX_TIMEOUT_FACTOR", 0)
+    body, received = draw_parameters(1)["weights"].tobytes()[:60_000], bytearray()
+
+    async def handle_connection(reader, writer):
+        while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"GET"):
+            partial = {"offset": len(received), "digest": compute_digest(bytes(received))}
+            writer.write(create_response(200, json.dumps(partial).encode()))
+        writer.write(CONTINUE)
+        offset = int(match[1]) if (match := re.search(rb"upload-offset: (\d+)", head)) else 0
+        received[offset:] = (await reader.readexactly(len(body) - offset))[:20_000]
+        refusal = create_error_response(503, "upload_refused", "Connection: close\r\n")
+        writer.write(OK if len(received) == len(body) else refusal)
+
+    async with serve_connections(handle_connection) as url:
+        await send_transport_request([url], Request("PUT", "/uploads/1", [body], is_resumable=True))
+    assert received == body
 
 
 def test_half_open_upload_is_continued_only_with_its_own_prefix(federation):

@@ -110,3 +110,16 @@ def test_impossible_log_entry_is_refused(cluster, name, time_ms, mask_bytes):
     )
     with pytest.raises(InvalidRequestError):
         cluster.admin.take_over_federation(name, request)
+
+
+def test_running_client_learns_of_a_restored_refusal_from_a_read(cluster, name, tmp_path):
+    """`fit` reads before it uploads, and discards its private models by this version."""
+    fleet = Fleet(cluster, name, 1)
+    fleet.run_rounds(1)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    restore_backup(cluster, name, tmp_path / "backup")
+    fleet.clients[0].get_model()
+    assert fleet.clients[0].directory.state.rollback_version == fleet.models[0].version + 1

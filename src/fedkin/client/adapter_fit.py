@@ -27,9 +27,9 @@ def ignore_replacement() -> Iterator[None]:
         _logger.warning("the training is discarded, and the model is loaded again: %s", error)
 
 
-def lock_fit_call(call: FitCall) -> closing[FileLock]:
+def lock_fit_call(call: FitCall, timeout_s: float) -> closing[FileLock]:
     """Wait until no other call of `fit` uses the state directory."""
-    while not (lock := call.try_lock()):
+    while not (lock := call.try_lock(timeout_s)):
         time.sleep(POLL_INTERVAL_S)
     return closing(lock)
 

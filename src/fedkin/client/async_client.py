@@ -131,7 +131,7 @@ class AsyncClient:
         """See `Client.fit`. The callbacks are ordinary functions, and run on a worker thread."""
         dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
         call = FitCall(self.directory, dataset, parameters, local_parameters, key, self.base_version)
-        while not (lock := call.try_lock()):
+        while not (lock := call.try_lock(self.transport.timeout_s)):
             await asyncio.sleep(POLL_INTERVAL_S)
         with closing(lock):
             while True:

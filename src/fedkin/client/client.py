@@ -111,7 +111,7 @@ class Client:
         """
         dataset = Dataset(train, compute_loss, row_count, new_row_count, folds)
         call = FitCall(self.directory, dataset, parameters, local_parameters, key, self.base_version)
-        with lock_fit_call(call):
+        with lock_fit_call(call, self.transport.timeout_s):
             while True:
                 model, _ = self.get_model_and_files(lambda model: None, is_returned=False)
                 with ignore_replacement():

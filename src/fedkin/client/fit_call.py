@@ -1,11 +1,13 @@
 """The steps of `fit` before and after its sync, for both `Client` and `AsyncClient`."""
 
 import dataclasses
+import time
 from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays, describe_tensors
 from fedkin.client.schemas import get_schema
@@ -15,7 +17,12 @@ from fedkin.client.validation.dataset import Dataset
 from fedkin.client.validation.selection import Selector
 from fedkin.client.validation.state_file import Header, read_state, write_state
 from fedkin.client.validation.tensors import cast_parameters, copy_parameters
-from fedkin.protocol.errors import ConfigurationError, InvalidUploadError, OutcomeUnknownError
+from fedkin.protocol.errors import (
+    ConfigurationError,
+    InvalidUploadError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
@@ -46,15 +53,20 @@ class FitCall:
         self._local = convert_to_arrays(local_parameters or {})
         describe_tensors(self._local)  # Raises for a dtype that cannot be stored.
         self._header, self._selector = Header(), Selector()
-        self._needs_validation = True
+        self._started_at, self._needs_validation = time.monotonic(), True
         self._receipt: Receipt | None = None
         """Of the upload that an earlier attempt of this call has made."""
 
-    def try_lock(self) -> FileLock | None:
-        """Return None while another call of `fit` uses the state directory."""
+    def try_lock(self, timeout_s: float) -> FileLock | None:
+        """Return None while another call of `fit` uses the state directory. `timeout_s` is the client's."""
         with self._directory.translate_os_errors():
             create_directory(self._directory.path, 0o700)
-            return FileLock.try_acquire(self._path.with_suffix(".lock"))
+            lock = FileLock.try_acquire(self._path.with_suffix(".lock"))
+        if not lock and (wait_s := time.monotonic() - self._started_at) > MAX_TIMEOUT_FACTOR * timeout_s:
+            raise UnavailableError(
+                f"state_directory {self._directory.path} was locked by another call of fit for {wait_s:.0f} s"
+            )
+        return lock
 
     def set_start(self, parameters: Parameters) -> None:
         """Replace the argument `parameters`."""
@@ -110,7 +122,6 @@ class FitCall:
         selector = self._selector
         if self._needs_validation:
             has_neighbors = any(entry.weight for entry in model.lineage[1:])
-            selector.models.pop("pending", None)
             selector.update_choice(self._dataset, model.parameters | self._local, has_neighbors)
             self._header.cloud_sequence = model.get_upload_sequence()
         else:

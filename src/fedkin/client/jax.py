@@ -159,7 +159,8 @@ class JaxAdapter(Generic[Tree]):
             new_row_count,
             folds,
         )
-        with lock_fit_call(call := FitCall(self._client.directory, dataset, start, None, key, base_version)):
+        call = FitCall(self._client.directory, dataset, start, None, key, base_version)
+        with lock_fit_call(call, self._client.transport.timeout_s):
             while True:
                 local_arrays = self._read_current_model()
                 model = self.model

@@ -13,6 +13,8 @@ from fedkin.protocol.differences import Base
 from fedkin.protocol.schema import Buffer
 
 MAX_RESPONSE_TIME_S = 2.0
+MIN_SLOW_BODY_S = 5.0
+"""A refusal takes less. A later error that closes the connection may be a timeout within the body."""
 LATE_STEP_COUNT = 4
 """About half of the event loop's iterations between a request's start and its first reply."""
 
@@ -137,12 +139,18 @@ class Attempt:
     def record_interruption(self) -> bool:
         """Keep what this failed attempt has transferred. Return whether it has advanced the request."""
         request, response = self.request, self.response
+        is_answered = False
         if response and response.status:
-            return bool(request.range_path) and self.resumption.record_download(self.download, response)
+            is_answered = response.status in (408, 504) or (
+                response.status >= 500 and not response.is_keep_alive
+            )
+            if not is_answered:
+                return bool(request.range_path) and self.resumption.record_download(self.download, response)
         if (
             self.upload_offset is None
             or not request.is_resumable
             or request.size_bytes < MIN_RESUMED_BODY_BYTES
         ):
             return False
-        return self.resumption.record_upload(self.endpoint.url, self.upload_offset)
+        has_progressed = self.resumption.record_upload(self.endpoint.url, self.upload_offset)
+        return has_progressed and (not is_answered or time.monotonic() > self.started_at + MIN_SLOW_BODY_S)

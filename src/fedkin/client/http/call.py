@@ -65,7 +65,8 @@ class Call(Generic[T]):
 
     The deadline is `timeout_s` after the last evidence that the cluster works (an overload reply, or a
     ready probe during a silent attempt), and at most `MAX_TIMEOUT_FACTOR * timeout_s` after the start,
-    or `MAX_PACED_TIMEOUT_FACTOR * timeout_s` if the request is in a node's retry schedule.
+    or `MAX_PACED_TIMEOUT_FACTOR * timeout_s` if the request is in a node's retry schedule. An interrupted
+    transfer continues beyond that for as long as it advances.
     """
 
     def __init__(
@@ -219,9 +220,11 @@ class Call(Generic[T]):
 
     async def _resume_transfer(self, attempt: Attempt) -> Endpoint | None:
         """Return to the endpoint at once. If its process has ended, that costs one refused connection."""
+        # The next call would start again, and a body's size bounds the number of attempts that advance it.
+        self._final_deadline = max(self._final_deadline, time.monotonic() + self._timeout_s)
         if attempt.upload_offset or self._resumption.download:
             self._extend_deadline()
-        return attempt.endpoint if time.monotonic() < self._final_deadline else None
+        return attempt.endpoint
 
     async def _back_off(self, attempt: Attempt, error: FedkinError) -> Endpoint | None:
         endpoint = self._rank_endpoints()[0]

@@ -33,6 +33,8 @@ from fedkin.protocol.resumption import OFFSET_HEADER, PREFIX_DIGEST_HEADER, Part
 from fedkin.protocol.schema import compute_digest
 
 MAX_RETRY_AFTER_S = 60.0
+MAX_PREFIX_QUERY_COUNT = 16
+"""Of new connections through a load balancer, to reach the node that has the start of a body."""
 _DECLINING_STATUSES = (400, 403, 415, 501)
 """A node declines a difference with 415. Earlier releases and proxies use the others."""
 
@@ -65,7 +67,6 @@ async def _send_request(attempt: Attempt, pool: ConnectionPool, headers: dict[st
     while True:
         message = _create_message(attempt, headers)
         if attempt.endpoint.url in attempt.resumption.upload_offsets:
-            attempt.alternatives = ()
             message = await _omit_received_prefix(attempt, pool, headers, message)
         response = await exchange_message(attempt, pool, message)
         if response.status == 417 and attempt.expects_continue:
@@ -82,16 +83,32 @@ async def _omit_received_prefix(
 ) -> Message:
     """Return `message` without the start of its body, if the endpoint has exactly that."""
     query = Message("GET", f"{message.path.partition('?')[0]}/partial", headers)
-    response = await exchange_message(attempt, pool, query)
-    try:
-        partial = msgspec.json.decode(response.body, type=PartialUpload)
-    except msgspec.DecodeError:  # An error, such as that of a release without the route.
+    is_balanced = attempt.endpoint.may_be_proxy or attempt.endpoint in attempt.alternatives
+    attempt.alternatives = ()
+    # Other nodes may have the shorter starts of earlier attempts.
+    min_offset = max(1, attempt.resumption.upload_offsets[attempt.endpoint.url])
+    remaining_count = MAX_PREFIX_QUERY_COUNT if is_balanced else 1
+
+    def is_final(response: IncomingResponse) -> bool:
+        partial = _parse_partial_upload(response)
+        return partial is None or partial.offset >= min_offset or remaining_count == 1
+
+    while not is_final(response := await exchange_message(attempt, pool, query, is_final)):
+        remaining_count -= 1
+    if (partial := _parse_partial_upload(response)) is None:
         return message
     prefix = b"".join(slice_buffers(message.body, 0, partial.offset))
     if not 0 < partial.offset < message.size_bytes or compute_digest(prefix) != partial.digest:
         return message
     headers = message.headers | {OFFSET_HEADER: str(partial.offset), PREFIX_DIGEST_HEADER: partial.digest}
     return message._replace(headers=headers, offset=partial.offset)
+
+
+def _parse_partial_upload(response: IncomingResponse) -> PartialUpload | None:
+    try:
+        return msgspec.json.decode(response.body, type=PartialUpload)
+    except msgspec.DecodeError:  # An error, such as that of a release without the route.
+        return None
 
 
 async def _resume_download(

@@ -2,7 +2,7 @@
 
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from fedkin.client.http.attempt import Attempt
@@ -34,7 +34,12 @@ class Message(NamedTuple):
         return sum(map(len, self.body))
 
 
-async def exchange_message(attempt: Attempt, pool: ConnectionPool, message: Message) -> IncomingResponse:
+async def exchange_message(
+    attempt: Attempt,
+    pool: ConnectionPool,
+    message: Message,
+    keeps_connection: Callable[[IncomingResponse], bool] = lambda response: True,
+) -> IncomingResponse:
     headers, size_bytes = message.headers, message.size_bytes
     if message.method != "GET":
         headers = headers | {"Content-Length": str(size_bytes - message.offset)}
@@ -73,7 +78,7 @@ async def exchange_message(attempt: Attempt, pool: ConnectionPool, message: Mess
         is_early = connection is early_connection
         is_sent = await _send_body(attempt, connection, message, early_stop if is_early else message.offset)
         await connection.wait_until(lambda response: response.is_complete)
-        if is_sent:
+        if is_sent and keeps_connection(response):
             pool.release(attempt.endpoint, connection)
     finally:
         if connection.response is not None:

@@ -91,6 +91,7 @@ class TorchAdapter(Generic[Module]):
         # Before the first request, which upgrades the state's format.
         self._has_old_state = client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
         self._check_load_code(structure, keep_module)
+        base_version = client.base_version
         model, saved = client.get_model_and_files(
             lambda model: read_saved_tensors(path, model.get_upload_sequence())
         )
@@ -113,7 +114,8 @@ class TorchAdapter(Generic[Module]):
                 structure.tensors[key].requires_grad
                 for key in structure.find_keys(list(newer_names)).values()
             )
-        if model.rollback_version:  # No checkpoint shows whether it is older than the rollback.
+        is_replaced = base_version is not None and base_version < client.directory.state.rollback_version
+        if is_replaced or model.rollback_version:  # No checkpoint shows whether it precedes the rollback.
             self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
         values = self._select_local_tensors(structure) | compute_state_digests(
             structure.list_extra_state_layers()
@@ -242,7 +244,7 @@ class TorchAdapter(Generic[Module]):
         start = shared | local if (is_trained or is_modified) and not self._has_private_model else None
         call = FitCall(self._client.directory, dataset, start, local, key, self.model.version)
         try:
-            with lock_fit_call(call):
+            with lock_fit_call(call, self._client.transport.timeout_s):
                 model, saved = self._client.get_model_and_files(
                     lambda model: read_saved_tensors(
                         self._client.directory.path, model.get_upload_sequence()

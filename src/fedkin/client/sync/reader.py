@@ -77,7 +77,7 @@ class ClusterReader:
         """Compare the state with the cluster's: it may be lost, restored or another cluster's."""
         status = await self.fetch_status(timeout_s)
         check_status(self.directory, status)
-        changes = await self._verify_federation(timeout_s)
+        changes = await self._verify_federation(status, timeout_s)
         state = self.directory.state
         if status.restored_sequence is not None:
             await self.transport.accept_any_node_count()
@@ -112,7 +112,14 @@ class ClusterReader:
         )
 
     async def read_model(self, is_returned: bool = True) -> Model:
-        return await self.save_model(await self.fetch_model(), is_returned)
+        received, floor = await self.fetch_model(), self.directory.state.version
+        model = received.model
+        # After a restore or an erasure, only the status tells which versions are replaced.
+        min_jump = _MIN_RESTORE_JUMP if model.lineage or model.replacement else 0
+        if floor is not None and model.version > floor + min_jump and not model.is_stale:
+            version = max(self.directory.state.rollback_version, (await self.fetch_status()).rollback_version)
+            await self.directory.update(rollback_version=version)
+        return await self.save_model(received, is_returned)
 
     async def read_version(self, version: int) -> Model:
         """Return a retained version. It changes neither the version floor nor the base of the next upload."""
@@ -177,13 +184,18 @@ class ClusterReader:
         await self.directory.update(base_version=max(version, self.directory.state.base_version or 0))
         self._returned_version = version
 
-    async def _verify_federation(self, timeout_s: float | None) -> dict[str, object]:
+    async def _verify_federation(self, status: ClientStatus, timeout_s: float | None) -> dict[str, object]:
         """Return the changes of the state. Another federation has another token, which starts this check."""
         state = self.directory.state
         if state.token_digest == self._token_digest or not state.generation:
             return {}
         known_digests = {0: state.version_0_digest or state.initial_digest}
-        if state.version is not None and state.version_digest is not None:
+        # A version from before a restore may be lost, which the cluster can tell only after its backfill.
+        if (
+            state.version is not None
+            and state.version_digest
+            and status.version <= state.version + _MIN_RESTORE_JUMP
+        ):
             known_digests[state.version] = state.version_digest
         for version, expected in known_digests.items():
             if expected is not None:

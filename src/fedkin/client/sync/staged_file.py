@@ -8,6 +8,8 @@ from typing import BinaryIO
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import open_atomically, remove_temporary_files, sync_directory
 
+LOCK_TIMEOUT_S = 60.0
+
 
 class StagedFile:
     """Its content is staged under the sequence of an upload, and takes effect once that is applied."""
@@ -45,4 +47,4 @@ class StagedFile:
         return sorted(int(suffix) for suffix in suffixes if suffix.isdecimal())
 
     def _acquire_lock(self) -> FileLock:
-        return FileLock.acquire(self.path.with_suffix(".lock"))
+        return FileLock.acquire(self.path.with_suffix(".lock"), LOCK_TIMEOUT_S)

@@ -36,6 +36,9 @@ TRACKERS: dict[Source, Tracker] = {
     "smoothed": Tracker(0.25, 0),
 }
 MIN_Z_SCORE = 1.0
+MIN_SCORED_ROW_COUNT = 50
+MIN_Z_SCORE_FOR_FEW_ROWS = 2.0
+"""With fewer scored rows than that and than the client has, this is needed to replace a private default."""
 SCORE_EXPONENT = 2
 """The gains of the nth call with new rows have a weight of about n to this power."""
 MAX_SCORE_DECAY = 0.95
@@ -65,6 +68,8 @@ class Choice(msgspec.Struct, frozen=True):
 class Statistics(msgspec.Struct):
     call_count: int = 0
     choice: Choice = Choice()
+    default_choice: Choice = Choice()
+    """What validation on all rows has chosen. With new rows, it competes with the trackers."""
     next_search_call: int = 0
     fine_tuned_weight: float = 0.0
     optimism: float = 0.0
@@ -75,6 +80,8 @@ class Statistics(msgspec.Struct):
     scored_row_count: float = 0.0
     scores: dict[str, tuple[float, float]] = {}
     """By candidate: the discounted sums of its gains on batches of new rows, and of their squares."""
+    default_scores: dict[str, tuple[float, float]] = {}
+    """The same for its gains over `default_choice`, from the calls in which that was a private model."""
 
 
 @dataclass
@@ -88,18 +95,23 @@ class Selector:
         """Account for one call, whose sync returned `cloud`."""
         statistics = self.statistics
         statistics.call_count += 1
+        # The client's own upload and its last result are what is left if no candidate has a finite loss.
+        fallbacks = [self.models.pop("pending")] if "pending" in self.models else []
+        fallbacks += [self.compute_parameters()] if "cloud" in self.models else []
         if dataset.new_row_count and "cloud" in self.models:
             self._score_trackers(dataset, cloud)
             self._train_trackers(dataset, cloud)
         self.models["cloud"] = cloud
+        if statistics.call_count >= statistics.next_search_call:
+            self._fine_tune(dataset)
+        choices = Choice(), self._validate_fine_tuned(dataset), self._validate_imported(dataset)
+        choice = statistics.default_choice = max(choices, key=lambda choice: choice.loss_reduction)
         # Scores expire after as many calls without new rows as there were calls with them.
         if statistics.call_count - statistics.last_scored_call < statistics.scored_call_count:
-            choice = self._choose_tracker()
-        else:
-            if statistics.call_count >= statistics.next_search_call:
-                self._fine_tune(dataset)
-            choices = Choice(), self._validate_fine_tuned(dataset), self._validate_imported(dataset)
-            choice = max(choices, key=lambda choice: choice.loss_reduction)
+            tracker = self._choose_tracker()
+            if not choice.private_weight or self._is_better_than_default(tracker, dataset.row_count):
+                choice = tracker
+        choice = self._replace_infinite_choice(dataset, choice, fallbacks)
         is_kept = choice.private_weight <= 0.5 or choice.source in ("adapted", "smoothed")
         statistics.choice = msgspec.structs.replace(choice, is_federation_helpful=has_neighbors and is_kept)
 
@@ -109,6 +121,25 @@ class Selector:
 
     def _mix_model(self, source: Source, private_weight: float) -> Parameters:
         return interpolate_parameters(self.models["cloud"], self.models[source], private_weight)
+
+    def _replace_infinite_choice(
+        self, dataset: Dataset, choice: Choice, fallbacks: list[Parameters]
+    ) -> Choice:
+        """Gains omit the rows on which the cloud model has no finite loss, and precede a tracker's passes."""
+
+        def compute_loss(model: Parameters) -> float:
+            return float(dataset.compute_losses(model, [dataset.list_rows()])[0])
+
+        if math.isfinite(compute_loss(self._mix_model(choice.source, choice.private_weight))):
+            return choice
+        candidates = list(self.models.items())
+        candidates += [("local", model) for model in fallbacks]
+        losses = [compute_loss(model) for _, model in candidates]
+        if np.isnan(losses).all():  # The cause is in the rows.
+            return choice
+        source, model = candidates[int(np.nanargmin(losses))]
+        self.models[source] = model
+        return Choice(source, float(source != "cloud"))
 
     def _fine_tune(self, dataset: Dataset) -> None:
         statistics, cloud, first_pass_count = self.statistics, self.models["cloud"], dataset.pass_count
@@ -155,7 +186,7 @@ class Selector:
         statistics = self.statistics
         if not statistics.scored_call_count:
             self.models |= dict.fromkeys(TRACKERS, self.compute_parameters())
-            self.models["local"] = self.models.pop("imported", self.models["local"])
+            self.models["local"] = self.models.get("imported", self.models["local"])
         count = statistics.scored_call_count = statistics.scored_call_count + 1
         statistics.last_scored_call = statistics.call_count
         decay = min(MAX_SCORE_DECAY, (1 - 1 / count) ** SCORE_EXPONENT)
@@ -168,14 +199,22 @@ class Selector:
         if is_worse := increase > margin:
             self.models["cloud"], cloud_losses = cloud, losses
         statistics.scored_row_count = decay * statistics.scored_row_count + int(dataset.new_row_count)
+        candidate_losses = {"cloud 0.0": cloud_losses}
         for source, weight in itertools.product(TRACKERS, PRIVATE_WEIGHTS):
             kept_weight = weight * (1 - is_worse * TRACKERS[source].cloud_weight)
-            losses = dataset.compute_losses(self._mix_model(source, kept_weight), batches)
-            gains = (row_counts * (cloud_losses - losses))[~np.isnan(cloud_losses)].tolist()
-            total, squares = statistics.scores.pop(f"{source} {weight}", (0.0, 0.0))
+            model = self._mix_model(source, kept_weight)
+            candidate_losses[f"{source} {weight}"] = dataset.compute_losses(model, batches)
+        references = [(statistics.scores, cloud_losses)]
+        if (default := statistics.default_choice).private_weight:
+            model = self._mix_model(default.source, default.private_weight)
+            references.append((statistics.default_scores, dataset.compute_losses(model, batches)))
+        for (scores, reference_losses), name in itertools.product(references, candidate_losses):
+            gains = row_counts * (reference_losses - candidate_losses[name])
+            gains = gains[~np.isnan(reference_losses)].tolist()
+            total, squares = scores.pop(name, (0.0, 0.0))
             squares = decay**2 * squares + sum(gain * gain for gain in gains)
             if math.isfinite(squares):
-                statistics.scores[f"{source} {weight}"] = decay * total + sum(gains), squares
+                scores[name] = decay * total + sum(gains), squares
 
     def _train_trackers(self, dataset: Dataset, cloud: Parameters) -> None:
         for source, tracker in TRACKERS.items():
@@ -194,3 +233,13 @@ class Selector:
                     bound,
                 )
         return choice
+
+    def _is_better_than_default(self, tracker: Choice, row_count: int) -> bool:
+        """The method that has seen less evidence needs a significant gain on the new rows."""
+        statistics = self.statistics
+        total, squares = statistics.default_scores.get(
+            f"{tracker.source} {tracker.private_weight}", (0.0, 0.0)
+        )
+        if statistics.scored_row_count < min(row_count, MIN_SCORED_ROW_COUNT):
+            return total > MIN_Z_SCORE_FOR_FEW_ROWS * math.sqrt(squares)
+        return total >= -MIN_Z_SCORE * math.sqrt(squares)

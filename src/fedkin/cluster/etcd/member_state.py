@@ -88,6 +88,10 @@ class MembershipState(msgspec.Struct, kw_only=True):
         self.phase = "replace"
 
 
+_data_directory_locks: list[FileLock] = []
+"""A lock ends with its last reference."""
+
+
 def get_etcd_directory(config: NodeConfig) -> Path:
     """The state file is stored beside etcd's data, so that losing or restoring one affects the other."""
     return config.data_path / (f"etcd-{config.generation}" if config.generation else "etcd")
@@ -97,8 +101,9 @@ def lock_data_directory(config: NodeConfig) -> None:
     """Create the data directory if it is missing, and keep other processes out of it until this one exits."""
     try:
         create_directory(config.data_path, 0o700)
-        if not FileLock.try_acquire(config.data_path):
+        if not (lock := FileLock.try_acquire(config.data_path)):
             raise ConfigurationError(f"data_directory {config.data_path} is in use by another node")
+        _data_directory_locks.append(lock)
     except OSError as error:
         raise ConfigurationError(f"cannot open data_directory {config.data_path}: {error}") from error
     if not os.access(config.data_path, os.W_OK, effective_ids=True):
