@@ -108,7 +108,8 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Drift, and the previous residual](drift.md) | |
 | [Pooling when in doubt](pooling-in-doubt.md) | |
 | [Client sizes](client-sizes.md) | |
-| [The client validates the blend](client-validation.md) | |
+| [The client validates the blend](client-validation.md) | Partly replaced: the choice with new rows by [fit-protocol-and-isolation](fit-protocol-and-isolation.md) |
+| [`fit`: one protocol, no trace, and the choice with new rows](fit-protocol-and-isolation.md) | |
 | [Sketches and the neighbor search](neighbor-search.md) | |
 | [Weights for each group of tensors](tensor-groups.md) | |
 | [The offline evaluation](evaluation.md) | |

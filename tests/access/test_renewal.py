@@ -89,6 +89,18 @@ def test_mailed_file_is_worthless_after_its_first_use(cluster, tmp_path):
     assert {path.stat().st_mode & 0o777 for path in tmp_path.rglob("*tokens*")} == {0o600}
 
 
+def test_running_client_that_loses_its_token_files_renews_the_token_in_its_memory(cluster, tmp_path):
+    (store := Store(cluster, tmp_path)).renew_token()
+    token_hash = store.get_token_hash()
+    with store.open_client() as client:
+        for path in list(tmp_path.rglob("*tokens*")):
+            path.unlink()
+        cluster.admin.update_settings(store.federation, {"token_lifetime_s": 1})
+        wait_until(lambda: client.get_status() and store.get_token_hash() != token_hash, "it is renewed")
+    cluster.admin.update_settings(store.federation, {"token_lifetime_s": MONTH_S})
+    assert store.sync().lineage
+
+
 def test_nothing_is_renewed_until_a_lifetime_is_set(cluster, tmp_path):
     store = Store(cluster, tmp_path, lifetime_s=None)
     store.sync()

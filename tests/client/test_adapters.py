@@ -83,13 +83,30 @@ def test_torch_state_dict_round_trip_and_mismatch(torch, single_node, create_fed
     state_dict = {
         "weight": torch.randn(3, 2).T,
         "scale": torch.tensor(1.5, dtype=torch.bfloat16),
-        "count": torch.tensor(2**60),
+        "code": torch.tensor(2**60),
     }
     federation = create_federation(single_node, convert_to_parameters(state_dict))
     model = federation.create_client().sync(convert_to_parameters(state_dict))
     torch.testing.assert_close(convert_to_state_dict(model.parameters), state_dict, rtol=0, atol=0)
-    with pytest.raises(ConfigurationError, match="'count' is missing in the module"):
+    with pytest.raises(ConfigurationError, match="'code' is missing in the module"):
         TorchAdapter(federation.create_client(), torch.nn.Linear(3, 2))
+
+
+@pytest.mark.parametrize("has_counter", [False, True])
+def test_converted_state_dict_uploads_no_counter(torch, single_node, create_federation, has_counter):
+    from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict, copy_to_arrays
+
+    module = torch.nn.BatchNorm1d(4)
+    initial = (copy_to_arrays if has_counter else convert_to_parameters)(module.state_dict())
+    federation = create_federation(single_node, initial)
+    module(torch.randn(8, 4))
+    client = federation.create_client()
+    model = client.sync(convert_to_parameters(module.state_dict()))
+    module.load_state_dict(convert_to_state_dict(model.parameters))
+    assert module.num_batches_tracked == 1
+    client.fit(lambda *_: convert_to_parameters(module.state_dict()), lambda *_: 1.0, 8)
+    for sequence in (1, 2):
+        assert federation.get_upload(sequence).get("num_batches_tracked") == (0 if has_counter else None)
 
 
 def test_jax_tree_keeps_its_structure_and_dtypes(single_node, create_federation):

@@ -95,6 +95,25 @@ def test_extra_passes_are_within_the_documented_bounds(new_row_count):
     assert np.mean(pass_counts[-480:]) <= 8
 
 
+@pytest.mark.xfail(strict=True, reason="The blend of a small fleet has trained on the validation rows")
+def test_blend_that_has_overfitted_the_rows_is_not_preferred():
+    """The targets are noise, so every pass is worse on other rows."""
+    generator, selector, cloud = np.random.default_rng(0), Selector(), {"w": np.zeros(40)}
+    features, targets = generator.normal(size=(30, 40)), generator.normal(size=30)
+
+    def train(parameters, rows):
+        residuals = features[rows] @ parameters["w"] - targets[rows]
+        return {"w": parameters["w"] - 0.2 * residuals @ features[rows] / len(rows)}
+
+    for _ in range(60):
+        cloud = train(cloud, np.arange(30))
+        dataset = Dataset(
+            train, lambda each, rows: np.square(features[rows] @ each["w"] - targets[rows]).mean(), 30
+        )
+        selector.update_choice(dataset, cloud)
+    assert 1 + np.square(selector.compute_parameters()["w"]).sum() < 1.15
+
+
 @pytest.mark.parametrize(
     ("folds", "expected"),
     [

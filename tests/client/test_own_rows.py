@@ -53,6 +53,9 @@ def test_own_rows_are_not_diluted_and_survive_a_restart(single_node, create_fede
     clients[-1].close()
     restarted = federation.create_client(f"client-{CLIENT_COUNT - 1}")
     np.testing.assert_equal(restarted.get_model().parameters, model.parameters)
+    np.testing.assert_equal((pinned := restarted.get_model(model.version)).parameters, model.parameters)
+    pinned.parameters["dense"][:] = 0
+    np.testing.assert_equal(pinned.cloud_parameters, model.cloud_parameters)
     path = federation.directory / f"client-{CLIENT_COUNT - 1}" / "own-rows.bin"
     path.write_bytes(path.read_bytes()[:-4] + bytes(4))
     np.testing.assert_equal(restarted.get_model().parameters, model.cloud_parameters)

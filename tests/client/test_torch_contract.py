@@ -26,16 +26,20 @@ from fedkin.client.pytorch.inference.replaced_values import MAX_FILE_COUNT
 __all__ = ["federation"]
 
 
-def test_argument_decides_whatever_the_age_of_a_checkpoint(federation):
+def test_argument_decides_unless_it_would_lose_a_newer_checkpoint(federation):
     adapter = train_and_sync(federation.create_client(), module := Network())
     older = create_checkpoint(module)
     train_module(module)
     adapter.sync()
     synced = copy_state(module)
     train_module(module)
-    for checkpoint in (older, create_checkpoint(module)):
+    for checkpoint in (older, newer := create_checkpoint(module)):
         assert_state(restart(federation, load_checkpoint(checkpoint), keep_module=True), dict(checkpoint))
-        assert_state(restart(federation, load_checkpoint(checkpoint), keep_module=False), synced)
+    assert_state(restart(federation, load_checkpoint(older), keep_module=False), synced)
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, restarted := load_checkpoint(newer), keep_module=False)
+    assert_state(restarted, dict(newer))
+    assert_state(restart(federation, keep_module=False), synced)
 
 
 @pytest.mark.parametrize("keep_module", [True, False, None])
@@ -112,7 +116,7 @@ def test_sync_runs_no_load_code(federation, keep_module):
     (module := Network()).extra = Layer({})
     module.register_load_state_dict_pre_hook(lambda *arguments: calls.append("pre-hook"))
     module.register_load_state_dict_post_hook(lambda *arguments: calls.append("post-hook"))
-    TorchAdapter(federation.create_client(), module, keep_module=keep_module).sync()
+    TorchAdapter(federation.create_client(), module, keep_module=keep_module, after_load=id).sync()
     assert calls == []
 
 
@@ -136,10 +140,12 @@ def test_tensors_that_state_dict_computes_are_restored(single_node, create_feder
             super()._load_from_state_dict(state_dict, *arguments)
 
     federation = create_federation(single_node, export_parameters(Layer(4, 1), exclude=exclude))
-    adapter = TorchAdapter(federation.create_client(), module := Layer(4, 1), keep_module=False)
+    adapter = TorchAdapter(
+        federation.create_client(), module := Layer(4, 1), keep_module=False, after_load=id
+    )
     module.scale, module.offset = 2.0, 3.0
     adapter.sync()
-    restarted = restart(federation, Layer(4, 1), keep_module=False)
+    restarted = restart(federation, Layer(4, 1), keep_module=False, after_load=id)
     assert (restarted.scale, restarted.offset) == (2, 3)
 
 
@@ -156,7 +162,7 @@ def test_sync_with_a_key_is_applied_once(federation):
 
 
 @pytest.mark.parametrize("keep_module", [True, False])
-def test_set_extra_state_that_a_sync_skips_is_reported(federation, caplog, keep_module):
+def test_set_extra_state_that_a_sync_skips_is_reported(federation, keep_module):
     class Head(nn.Linear):
         def get_extra_state(self):
             return {}
@@ -165,8 +171,8 @@ def test_set_extra_state_that_a_sync_skips_is_reported(federation, caplog, keep_
             self.scale = self.weight.abs().max().item()
 
     (module := Network()).head = Head(6, 1)
-    restart(federation, module, keep_module=keep_module)
-    assert "Head.set_extra_state" in caplog.text and "after_load" in caplog.text
+    with pytest.raises(ConfigurationError, match=r"Head\.set_extra_state.*after_load"):
+        restart(federation, module, keep_module=keep_module)
 
 
 def test_newer_checkpoint_that_keep_module_false_replaces_is_reported(federation, caplog):
@@ -175,8 +181,8 @@ def test_newer_checkpoint_that_keep_module_false_replaces_is_reported(federation
     restart(federation, load_checkpoint(create_checkpoint(module)), keep_module=False)
     assert not caplog.text
     train_module(module)
-    restart(federation, load_checkpoint(checkpoint := create_checkpoint(module)), keep_module=False)
-    assert "newer than the last sync" in caplog.text
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, load_checkpoint(checkpoint := create_checkpoint(module)), keep_module=False)
     path = federation.directory / "a" / "local-tensors.pt"
     torch.save(torch.load(path) | {"format_version": 3}, path)
     with pytest.raises(ConfigurationError, match=r"newer than the last sync.*keep_module=True"):

@@ -227,10 +227,11 @@ def test_sync_keeps_an_extra_state_that_a_load_clears_first(federation, uses_hoo
             super()._load_from_state_dict(*arguments)
 
     module, restarted = (nn.Sequential(nn.Linear(4, 1), Layer()) for _ in range(2))
-    adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
+    adapter = TorchAdapter(federation.create_client(), module, keep_module=False, after_load=id)
     module[1].state["milk"] = 0
     adapter.sync()
-    assert module[1].state == restart(federation, restarted, keep_module=False)[1].state == {"milk": 0}
+    restart(federation, restarted, keep_module=False, after_load=id)
+    assert module[1].state == restarted[1].state == {"milk": 0}
 
 
 @pytest.mark.parametrize(

@@ -260,3 +260,68 @@ def test_buffers_of_the_private_model_enter_no_upload(create_program):
         TorchAdapter(program.adapter._client, program.module, keep_module=False)
         buffers.append(program.module[1].running_mean)
     assert torch.equal(*buffers)
+
+
+@pytest.mark.parametrize("kind", ["adafactor", "lbfgs", "sparse", "opacus", "accelerate"])
+def test_optimizers_with_unusual_state_give_the_uploads_of_sync(single_node, create_federation, kind):
+    def run_calls(uses_fit):
+        module, inputs = create_linear(), INPUTS
+        if kind == "adafactor":
+            module, inputs = module.bfloat16(), INPUTS.bfloat16()
+        if kind == "sparse":
+            module, inputs = nn.Embedding.from_pretrained(INPUTS / 2, False, sparse=True), torch.tensor(ROWS)
+        client = create_federation(single_node, export_parameters(module)).create_client()
+        optimizer = torch.optim.SGD(module.parameters(), 0.05, momentum=0.5)
+        if kind in ("adafactor", "lbfgs"):
+            optimizer = (torch.optim.LBFGS if kind == "lbfgs" else torch.optim.Adafactor)(
+                module.parameters(), 0.01
+            )
+        if kind == "opacus":
+            module = (opacus := pytest.importorskip("opacus")).GradSampleModule(module)
+            optimizer = opacus.optimizers.DPOptimizer(
+                optimizer, noise_multiplier=0, max_grad_norm=1, expected_batch_size=40
+            )
+        if kind == "accelerate":
+            optimizer = pytest.importorskip("accelerate").Accelerator(cpu=True).prepare(optimizer)
+
+        def compute_loss(module, rows):
+            return (module(inputs[rows]) - INPUTS[rows]).square().mean()
+
+        def train_pass(module, rows):
+            def compute_gradients():
+                optimizer.zero_grad()
+                (loss := compute_loss(module, rows)).backward()
+                return loss
+
+            optimizer.step(compute_gradients)
+
+        adapter = TorchAdapter(client, module, keep_module=False)
+        for _ in range(3):
+            if not uses_fit:
+                train_pass(module, ROWS)
+            yield (adapter.fit(train_pass, compute_loss, len(ROWS)) if uses_fit else adapter.sync()).digest
+
+    assert list(run_calls(True)) == list(run_calls(False))
+
+
+def test_folds_from_a_generator_survive_a_rollback_during_the_pass(create_program, single_node):
+    (program := create_program()).sync_module()
+    name = program.adapter._client.credentials.federation
+    round_ids = [single_node.admin.get_phase(name).round_id]
+    program.sync_module()
+
+    def train_pass(module, rows):
+        while round_ids:
+            single_node.admin.rollback_federation(name, confirm=name, to_round=round_ids.pop())
+        program.train_pass(module, rows)
+
+    folds = iter([ROWS[:20], ROWS[20:]])
+    assert program.adapter.fit(train_pass, program.compute_loss, len(ROWS), folds=folds).replacement is None
+
+
+def test_proximal_loss_covers_parameters_that_state_dict_returns_detached(create_program):
+    module = (program := create_program()).module
+    module.state_dict = lambda **_: {name: each.detach() for name, each in module.named_parameters()}
+    adapter = TorchAdapter(program.adapter._client, module, keep_module=False, proximal_weight=2)
+    module.bias.data += 1
+    assert adapter.compute_proximal_loss() == 4

@@ -8,7 +8,8 @@ from tests.client.torch_modules import Network, assert_state, copy_state, nn, to
 # isort: split
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
-from fedkin.client.pytorch import TorchAdapter, convert_to_parameters, export_parameters
+from fedkin.client.pytorch import TorchAdapter, export_parameters
+from fedkin.client.pytorch.conversion import copy_to_arrays
 
 
 def test_layers_under_activation_checkpointing_are_excluded_by_type_and_by_being_frozen():
@@ -95,9 +96,7 @@ def test_counters_never_leave_and_survive_a_restart(single_node, create_federati
         return module
 
     initial = (
-        convert_to_parameters(create_module().state_dict())
-        if has_counters
-        else export_parameters(create_module())
+        copy_to_arrays(create_module().state_dict()) if has_counters else export_parameters(create_module())
     )
     federation = create_federation(single_node, initial)
     adapter = TorchAdapter(federation.create_client(), module := create_module())

@@ -10,7 +10,8 @@ from fedkin.testing import LocalCluster
 from tests.client.torch_modules import assert_state, torch
 
 # isort: split
-from fedkin.client.pytorch import TorchAdapter, convert_to_parameters
+from fedkin.client.pytorch import TorchAdapter
+from fedkin.client.pytorch.conversion import copy_to_arrays
 from tests.compatibility.write_torch_fixture import create_module
 
 
@@ -20,8 +21,8 @@ def released_state(release, tmp_path):
     shutil.unpack_archive(Path(__file__).parents[1] / "compatibility" / f"{release}-torch.tar.xz", tmp_path)
     initial, upload, expected = torch.load(tmp_path / "expected.pt")
     with LocalCluster(1) as cluster:
-        cluster.create_federation("example", convert_to_parameters(initial))
-        (writer := cluster.create_client("example", "a")).sync(convert_to_parameters(upload))
+        cluster.create_federation("example", copy_to_arrays(initial))
+        (writer := cluster.create_client("example", "a")).sync(copy_to_arrays(upload))
         with Client(writer.credentials, tmp_path / "state") as client:
             yield client, dict(expected)
 

@@ -1,12 +1,36 @@
 """Recognizes step and sample counters, which reveal how much data a client has and so never leave it."""
 
 import re
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedkin.protocol.schema import DTYPES, Parameters, TensorSpec
 
 _COUNTER_NAME = re.compile(
     r"(^|[._/]|(?-i:[a-z](?=[A-Z])))"
     r"(counts?|counters?|steps?|seen|tracked|(n|num)_?(samples|examples|batches|updates))(\.value)?$",
     re.IGNORECASE,
 )
+
+
+def is_named_counter(name: str, dtype: np.dtype) -> bool:
+    """Whether a tensor is a counter, for a caller that cannot tell trained tensors from buffers."""
+    return dtype.kind in "iu" and _COUNTER_NAME.search(name) is not None
+
+
+def add_omitted_counters(parameters: Parameters, tensors: Sequence[TensorSpec]) -> Parameters:
+    """Return `parameters` with zeros for the federation's counters, if it lacks nothing else of `tensors`."""
+    shapes = {tensor.name: tensor.shape for tensor in tensors}
+    counters = {
+        tensor.name: np.zeros(tensor.shape, DTYPES[tensor.dtype])
+        for tensor in tensors
+        if tensor.name not in parameters and is_named_counter(tensor.name, DTYPES[tensor.dtype])
+    }
+    is_complete = counters and shapes == {
+        name: array.shape for name, array in (parameters | counters).items()
+    }
+    return parameters | counters if is_complete else parameters
 
 
 def is_counter(name: str, is_integer: bool, element_count: int) -> bool:

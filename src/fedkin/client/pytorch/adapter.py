@@ -13,8 +13,8 @@ from fedkin.client.adapter_fit import ignore_replacement, lock_fit_call, read_pr
 from fedkin.client.client import Client
 from fedkin.client.fit_call import FitCall
 from fedkin.client.model import Model
-from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict
-from fedkin.client.pytorch.digests import compute_tensor_digest
+from fedkin.client.pytorch.conversion import convert_to_state_dict, copy_to_arrays
+from fedkin.client.pytorch.digests import compute_tensor_digest, has_equal_values, is_readable
 from fedkin.client.pytorch.export import is_shareable_buffer
 from fedkin.client.pytorch.extra_states import compute_state_digests
 from fedkin.client.pytorch.inference.ages import ValueAges, list_program_constants
@@ -51,7 +51,7 @@ from fedkin.protocol.schema import Parameters
 Module = TypeVar("Module", bound=torch.nn.Module)
 
 _FIRST_IN_PLACE_FORMAT = 4
-"""Of the client state and the local tensors. The releases before it called `load_state_dict` at each sync."""
+"""Of the local tensors. The releases before it called `load_state_dict` at each sync."""
 _CONSTANT_ADVICE = "set a constant after the constructor, or register it with persistent=False"
 
 _logger = logging.getLogger("fedkin.client")
@@ -88,9 +88,7 @@ class TorchAdapter(Generic[Module]):
     def _load_initial_state(self, keep_module: bool | None, keep_unsaved_tensors: bool) -> None:
         client = self._client
         path, structure = client.directory.path, ModuleStructure(self._module)
-        # Before the first request, which upgrades the state's format.
-        self._has_old_state = client.directory.state.format_version < _FIRST_IN_PLACE_FORMAT
-        self._check_load_code(structure, keep_module)
+        self._check_load_code(structure)
         base_version = client.base_version
         model, saved = client.get_model_and_files(
             lambda model: read_saved_tensors(path, model.get_upload_sequence())
@@ -192,7 +190,7 @@ class TorchAdapter(Generic[Module]):
         shared = self._read_shared_parameters(structure)
         previous_model, previous_state = self.model, self._copy_local_state()
         is_trained = not all(np.array_equal(shared[name], self.model.parameters[name]) for name in shared)
-        local = convert_to_parameters(self._select_trainable_local_tensors(structure))
+        local = copy_to_arrays(self._select_trainable_local_tensors(structure))
         state, unblended, reset_optimizers = previous_state, _select_unblended(shared), None
         changed_names = {
             name for name, _ in compute_buffer_digests(structure).items() - self._buffer_digests.items()
@@ -232,7 +230,7 @@ class TorchAdapter(Generic[Module]):
                 train(module, row_indexes)
             structure = ModuleStructure(module)
             tensors = {name: structure.tensors[key] for name, key in structure.find_keys(list(local)).items()}
-            return self._read_shared_parameters(structure) | convert_to_parameters(tensors)
+            return self._read_shared_parameters(structure) | copy_to_arrays(tensors)
 
         def evaluate_parameters(parameters: Parameters, row_indexes: RowIndexes) -> SupportsFloat:
             load_parameters(self.model, parameters)
@@ -326,15 +324,13 @@ class TorchAdapter(Generic[Module]):
             and (tensor.requires_grad or key in self._cloud_tensors)
         }
 
-    def _check_load_code(self, structure: ModuleStructure, keep_module: bool | None) -> None:
-        """Raise for a program that may rely on the `load_state_dict` call in the syncs of release 0.4.0."""
-        may_be_old = keep_module is None or self._has_old_state
-        if self._after_load is None and (names := sorted(set(list_load_code(structure, may_be_old)))):
-            _report_changed_behavior(
+    def _check_load_code(self, structure: ModuleStructure) -> None:
+        """Raise for a program that may rely on a `load_state_dict` call at each sync."""
+        if self._after_load is None and (names := sorted(set(list_load_code(structure)))):
+            raise ConfigurationError(
                 f"the adapter copies tensors in place, and does not run {names[:10]} at a sync. Pass "
                 "after_load=function, where function(module) recomputes what that code derives from the "
-                "tensors, or after_load=lambda module: None if it derives nothing",
-                may_be_old,
+                "tensors, or after_load=lambda module: None if it derives nothing"
             )
 
     def _plan_restore(
@@ -359,11 +355,11 @@ class TorchAdapter(Generic[Module]):
             _logger.warning("keep_module=False loads the saved %s: %s", constants[:10], _CONSTANT_ADVICE)
         if keep_module is None:
             plan.keep_values(newer_names := ages.find_newer_names(set(plan.mismatches)))
-        elif names := ages.list_newer_parameters():
-            _report_changed_behavior(
-                f"keep_module=False replaces {names[:10]}, which come from a checkpoint that is newer than "
-                "the last sync. Pass keep_module=True after loading a checkpoint, or do not load it",
-                self._has_old_state or is_old_file,
+        elif (names := ages.list_newer_parameters()) and not self._is_private_model(structure, names):
+            raise ConfigurationError(
+                f"keep_module=False would replace {names[:10]}, which come from a checkpoint that is newer "
+                "than the last sync. Pass keep_module=True after loading a checkpoint, or a new module to "
+                "discard these values"
             )
         if plan.mismatches and not keep_unsaved_tensors:
             causes = [f"{name!r} {cause}" for name, cause in plan.mismatches.items()]
@@ -380,6 +376,17 @@ class TorchAdapter(Generic[Module]):
             }
             save_replaced_values(path, plan, cloud)
         return plan, newer_names
+
+    def _is_private_model(self, structure: ModuleStructure, names: list[str]) -> bool:
+        """Whether the tensors `names` have the values that `load_private_model` can bring back."""
+        private = convert_to_state_dict(read_private_parameters(self._client.directory, self.model))
+        keys = structure.find_keys(list(private))
+        equal_ids = {
+            id(structure.tensors[key])
+            for name, key in keys.items()
+            if has_equal_values(structure.tensors[key], private[name])
+        }
+        return equal_ids >= {id(structure.tensors[key]) for key in structure.find_keys(names).values()}
 
     def _load_state(
         self, plan: RestorePlan, model: Model, kept_names: Collection[str] = (), ignores_errors: bool = False
@@ -450,7 +457,7 @@ class TorchAdapter(Generic[Module]):
             else structure.tensors[key].to(self._cloud_tensors[key].dtype)
             for name, key in self._keys.items()
         }
-        return convert_to_parameters(tensors)
+        return copy_to_arrays(tensors)
 
     def _list_upload_sequences(self) -> set[int]:
         """Return the sequences of the recent uploads that are or may be applied."""
@@ -486,11 +493,12 @@ class TorchAdapter(Generic[Module]):
             structure.names[key]: item for key, item in self._cloud_tensors.items()
         }
         self._parameters = list(self._module.parameters())
-        cloud_by_id = {id(structure.tensors[key]): tensor for key, tensor in self._cloud_tensors.items()}
+        # By memory, since a program's own `state_dict` method may return detached tensors.
+        cloud = {_locate_tensor(structure.tensors[key]): item for key, item in self._cloud_tensors.items()}
         self._proximal_pairs = [
-            (parameter, cloud_by_id[id(parameter)])
+            (parameter, cloud[location])
             for parameter in self._parameters
-            if id(parameter) in cloud_by_id
+            if (location := _locate_tensor(parameter)) in cloud
         ]
 
     def _list_loaded_keys(self, structure: ModuleStructure) -> list[str]:
@@ -522,11 +530,8 @@ class TorchAdapter(Generic[Module]):
         }
 
 
-def _report_changed_behavior(message: str, may_be_old_program: bool) -> None:
-    """A program that states `keep_module` on a state of this release gets the contract, and a warning."""
-    if may_be_old_program:
-        raise ConfigurationError(message)
-    _logger.warning(message)
+def _locate_tensor(tensor: torch.Tensor) -> object:
+    return (tensor.data_ptr(), tensor.shape, tensor.stride()) if is_readable(tensor) else id(tensor)
 
 
 def _has_uploaded(model: Model) -> bool:

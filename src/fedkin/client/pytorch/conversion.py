@@ -8,10 +8,17 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from fedkin.client.counters import is_named_counter
 from fedkin.protocol.schema import Parameters
 
 
 def convert_to_parameters(state_dict: Mapping[str, torch.Tensor]) -> Parameters:
+    """Like `copy_to_arrays`, but without the integer counters, which reveal how much data a client has."""
+    arrays = copy_to_arrays(state_dict)
+    return {name: array for name, array in arrays.items() if not is_named_counter(name, array.dtype)}
+
+
+def copy_to_arrays(state_dict: Mapping[str, torch.Tensor]) -> Parameters:
     """Return a C-contiguous NumPy copy of each tensor, with the same dtype."""
     return {name: _convert_to_array(tensor) for name, tensor in state_dict.items()}
 

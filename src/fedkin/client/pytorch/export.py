@@ -7,7 +7,7 @@ from typing import TypeAlias
 import torch
 
 from fedkin.client.name_patterns import match_names
-from fedkin.client.pytorch.conversion import convert_to_parameters
+from fedkin.client.pytorch.conversion import copy_to_arrays
 from fedkin.client.pytorch.digests import is_readable
 from fedkin.client.pytorch.structure import ModuleStructure, is_binary
 from fedkin.protocol.errors import ConfigurationError
@@ -58,7 +58,7 @@ def export_parameters(
         raise ConfigurationError(
             f"every tensor of the module is frozen or excluded (include_frozen={include_frozen})"
         )
-    return convert_to_parameters(tensors)
+    return copy_to_arrays(tensors)
 
 
 def is_shareable_buffer(structure: ModuleStructure, key: str) -> bool:

@@ -48,7 +48,7 @@ def load_tensors(structure: ModuleStructure, tensors: Mapping[str, torch.Tensor]
         raise ConfigurationError(f"the module does not accept its tensors: {error}") from error
 
 
-def list_load_code(structure: ModuleStructure, probes_extra_states: bool) -> Iterator[str]:
+def list_load_code(structure: ModuleStructure) -> Iterator[str]:
     """Name the program's functions that may derive values from the tensors in `load_state_dict`."""
     for layer in structure.layers[""].modules():
         functions = [type(layer).load_state_dict, type(layer)._load_from_state_dict]
@@ -59,7 +59,7 @@ def list_load_code(structure: ModuleStructure, probes_extra_states: bool) -> Ite
             if not is_library_code(function):
                 yield getattr(function, "__qualname__", type(function).__name__)
         has_setter = type(layer).set_extra_state is not torch.nn.Module.set_extra_state
-        if has_setter and list(layer.parameters()) and (not probes_extra_states or _may_derive_values(layer)):
+        if has_setter and list(layer.parameters()) and _may_derive_values(layer):
             yield f"{type(layer).__name__}.set_extra_state"
 
 

@@ -126,6 +126,8 @@ class RenewingTransport(FollowingTransport):
         path = f"/v1/federations/{credentials.federation}/clients/{credentials.client_id}/token"
         async with self._lock_file(timeout_s):
             tokens = self._file.load_tokens()
+            if not tokens.list_tokens() and self._token != credentials.token:  # The files are lost.
+                tokens = tokens.select_token(self._token)
             candidates = [credentials.token, *tokens.list_tokens()]
             status = await super().send(
                 Request("GET", path, token=" ".join(candidates)),

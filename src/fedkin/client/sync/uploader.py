@@ -7,6 +7,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from fedkin.client.counters import add_omitted_counters
 from fedkin.client.http.transport import Request, Response, decode_json
 from fedkin.client.model import Model
 from fedkin.client.schemas import get_schema
@@ -66,6 +67,7 @@ class Uploader:
         except ModelPendingError:
             raise
         except (UnavailableError, OutcomeUnknownError) as error:
+            parameters = add_omitted_counters(parameters, self._directory.state.tensors)
             entry = self._find_earlier_upload(parameters, key)
             if entry and (receipt := self._get_known_receipt(entry)):
                 if not returns_model:
@@ -111,6 +113,7 @@ class Uploader:
         base_version: int | None,
     ) -> UploadResult:
         directory, reader, key_digest = self._directory, self._reader, compute_key_digest(key)
+        parameters = add_omitted_counters(parameters, directory.state.tensors)
         if schema := directory.load_schema():
             # Parameters that no shape could accept need no cluster to be refused.
             infer_schema(schema.declared, parameters).encode(parameters, "", 0)
@@ -118,6 +121,7 @@ class Uploader:
             await reader.reconcile_state()
         if not directory.state.tensors or self._own_rows.needs_previous_model(parameters):
             await self._own_rows.restore_rows(await reader.read_model(is_returned=False))
+            parameters = add_omitted_counters(parameters, directory.state.tensors)
         schema = await self.select_shape(parameters)
         entry = self._find_earlier_upload(parameters, key)
         if entry and key_digest and entry.key_digest is None:
