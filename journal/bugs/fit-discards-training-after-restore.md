@@ -6,6 +6,6 @@
 
 **Cause.** `fit` always started from the cluster's model.
 
-**Fix.** `fit.bin` records the sequence of its blend, which is the start while the cluster's is lower. Like a loop of `sync`, a client thus continues after an erasure too. A file of 0.5.0 gets the sequence in its next call.
+**Fix.** `fit.bin` records the sequence of its blend, which is the start while the cluster's is lower. A rollback discards it, as before. A file of 0.5.0 gets the sequence in its next call.
 
 **Test.** `test_fit_continues_from_the_training_that_the_backup_lacks`.

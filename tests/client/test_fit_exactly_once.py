@@ -10,6 +10,7 @@ import pytest
 
 from fedkin import Client, InvalidUploadError, KeyConflictError, UnavailableError
 from fedkin.client.http.transport import Transport
+from fedkin.client.validation.state_file import read_state, write_state
 from fedkin.protocol.file_lock import FileLock
 
 INITIAL = {"passes": np.zeros(4, np.float32)}
@@ -84,6 +85,18 @@ def test_each_key_counts_once_after_a_kill_at_any_point(single_node, create_fede
         if process.exitcode == 0:
             break
     assert kill_index >= 14
+
+
+def test_call_that_an_earlier_release_left_incomplete_is_completed(federation):
+    """Its upload has no key, and its file no arguments."""
+    with pytest.raises(KeyboardInterrupt):
+        call_fit(client := federation.create_client(), 1, raise_interrupt, key=None)
+    header, models = read_state(path := client.directory.path / "fit.bin")
+    header.start_digest = None
+    write_state(path, header, models)
+    for _ in range(2):
+        model = call_fit(client, 1)
+        assert (model.version, model.parameters["local_passes"][1]) == (1, 1)
 
 
 def test_key_is_not_applied_again_after_a_sync(federation):

@@ -153,7 +153,8 @@ class FitCall:
 
     def _get_cloud_parameters(self, model: Model) -> Parameters:
         """After a restore, the stored blend has training that `model` lacks."""
-        is_older = model.get_upload_sequence() < self._header.cloud_sequence
+        acknowledged_sequence = self._directory.state.acknowledged_sequence
+        is_older = model.get_upload_sequence() < self._header.cloud_sequence <= acknowledged_sequence
         return (self._selector.models["cloud"] if is_older else model.parameters) | self._local
 
     def _get_receipt(self, entry: UploadEntry | None) -> Receipt | None:

@@ -494,11 +494,11 @@ class TorchAdapter(Generic[Module]):
         }
         self._parameters = list(self._module.parameters())
         # By memory, since a program's own `state_dict` method may return detached tensors.
-        cloud = {_locate_tensor(structure.tensors[key]): item for key, item in self._cloud_tensors.items()}
+        blended = {_locate_tensor(structure.tensors[key]): item for key, item in self._cloud_tensors.items()}
         self._proximal_pairs = [
-            (parameter, cloud[location])
+            (parameter, blended[location])
             for parameter in self._parameters
-            if (location := _locate_tensor(parameter)) in cloud
+            if (location := _locate_tensor(parameter)) in blended
         ]
 
     def _list_loaded_keys(self, structure: ModuleStructure) -> list[str]:
