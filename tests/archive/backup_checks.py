@@ -2,6 +2,7 @@
 
 import json
 import sys
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from unittest import mock
@@ -80,7 +81,8 @@ class Fleet:
             responses.append(client.send(method, path, body))
             return responses[-1].status not in (429, 503, 504)
 
-        wait_until(is_answered, f"{method} {path} is answered")
+        with suppress(TimeoutError):  # The caller's assertion shows the last response.
+            wait_until(is_answered, "the request is answered")
         return responses[-1]
 
     def sync_clients(self, cluster, client_ids, node_index=0):

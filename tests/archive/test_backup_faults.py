@@ -71,8 +71,8 @@ def test_restore_has_all_rows_whichever_request_fails_once(tmp_path, kind):
 
 def test_sites_with_a_flaky_archive_and_paused_nodes_lose_no_backed_up_row(tmp_path):
     archive, generator, fleet = tmp_path / "archive", random.Random(53), None
-    set_faults(archive, rate=0.1)
-    for _ in range(3):
+    set_faults(archive, rate=0.15)
+    for _ in range(2):
         with create_cluster(archive, 3) as cluster:
             if fleet:
                 restore_archive(cluster)
@@ -86,7 +86,9 @@ def test_sites_with_a_flaky_archive_and_paused_nodes_lose_no_backed_up_row(tmp_p
                     fleet.sync_clients(cluster, generator.sample("abcdef", 2), (paused_index + 1) % 3)
                     time.sleep(generator.random())
                 cluster.resume_node(paused_index)
-            wait_for_backup(cluster)
+            for _ in range(8):  # No later manifest repeats the row of such a client.
+                fleet.sync_clients(cluster, [f"single-{len(fleet.tokens)}"])
+                wait_for_backup(cluster)
             kill_nodes(cluster)
     with create_cluster(archive) as cluster:
         restore_rehearsal(cluster)

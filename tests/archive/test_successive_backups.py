@@ -2,7 +2,7 @@
 
 import itertools
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
@@ -166,19 +166,28 @@ def test_loss_during_the_backfill_of_a_file_loses_no_row(tmp_path):
 
 
 def test_loss_during_the_backfill_of_a_move_loses_no_row(tmp_path):
-    # The source extends its backup only every 20 s.
-    script = NODE_SCRIPT.replace("_PER_BACKUP = 5", "_PER_BACKUP = 200")
+    delay = """
+async def copy_page_later(draft, copy_page=Draft.copy_page):
+    await asyncio.sleep(10)
+    return await copy_page(draft)
+Draft.copy_page = copy_page_later
+main()
+"""
+    script = NODE_SCRIPT.replace("\nmain()", delay)
     options = {"node_settings": SETTINGS, "node_command": [sys.executable, "-c", script]}
-    with LocalCluster(1, archive=(archive := tmp_path / "archive"), **options) as source:
+    with (
+        LocalCluster(1, archive=(archive := tmp_path / "archive"), **options) as source,
+        ExitStack() as resources,
+    ):
         source.create_federation("chain", create_parameters(size=4))
         wait_for_backup(source)
+        destination = resources.enter_context(start_site(archive))
         clients = [RawClient.enroll(source, "chain") for _ in range(3)]
         for sequence, client in itertools.product(range(1, SYNC_COUNT + 1), clients):
             sync_until_done(client, sequence)
         expected = read_history(source, clients, sync_count=SYNC_COUNT)
-        with start_site(archive) as destination:
-            move_until(source, destination, b"export/backfill", b"")
-            wait_for_incomplete_backup(destination)
+        move_until(source, destination, b"export/backfill", b"")
+        wait_for_incomplete_backup(destination)
         kill_nodes(source)
     with restore_archive(archive) as restored:
         wait_for_backfill(restored)
