@@ -58,6 +58,7 @@ class Fleet:
 
     size: int = 4
     tokens: dict = field(default_factory=dict)
+    rehearsal_tokens: dict = field(default_factory=dict)
     sequences: dict = field(default_factory=dict)
     rows: dict = field(default_factory=dict)
 
@@ -70,8 +71,21 @@ class Fleet:
     def create_body(self, client_id, sequence):
         return create_body(sum(client_id.encode()) + sequence / 1024, self.size)
 
+    def get_token(self, cluster, client_id, node_index):
+        """A rehearsal accepts only the tokens that it has issued."""
+        phase = (
+            RawClient(cluster, cluster.admin_token, "/v1/federations/chain", node_index)
+            .send("GET", "/phase")
+            .json
+        )
+        if phase.get("archive_state") != "rehearsal":
+            return self.tokens[client_id]
+        if (key := (client_id, phase["history_id"])) not in self.rehearsal_tokens:
+            self.rehearsal_tokens[key] = cluster.admin.rotate_client("chain", client_id).token
+        return self.rehearsal_tokens[key]
+
     def send_request(self, cluster, client_id, method, path, body=b"", node_index=0):
-        token = self.tokens[client_id] if method == "PUT" else cluster.admin_token
+        token = self.get_token(cluster, client_id, node_index) if method == "PUT" else cluster.admin_token
         client, responses = (
             RawClient(cluster, token, f"/v1/federations/chain/clients/{client_id}", node_index),
             [],
