@@ -20,4 +20,4 @@ Those have their own lock file, since the main one has no wheels for that Python
 |---|---|
 | Strict X.509 from Python 3.13 | [Fixed](company-ca-fails-on-python-3-13.md) |
 | `Path.glob` hides errors from 3.12 | [Fixed](purge-takes-unreadable-directory-for-empty.md) |
-| From 3.14, msgspec decodes 5,000 nested lists, which earlier versions reject. So nodes could disagree on a malformed import | Refuted. Only imported rows come from outside, and the importer decodes them and encodes their known fields again, so no entry has the nested field. `test_imported_row_reaches_the_log_without_its_unknown_fields` holds that. The test of the rejection now nests a million lists, which exceeds every version's limit |
+| From 3.14, msgspec decodes 5,000 nested lists, which earlier versions reject. So nodes could disagree on a malformed import | Refuted. Only imported rows come from outside, and the importer decodes them and encodes their known fields again, so no entry has the nested field. `test_imported_row_reaches_the_log_without_its_unknown_fields` holds that. The test of the rejection also nests a million lists, which exceeds every version's limit |

@@ -111,15 +111,15 @@ def test_false_promotion_effect_reaches_only_the_lifts_that_other_stores_report(
 
 
 @pytest.mark.parametrize(
-    "min_units",
+    ("min_units", "max_units"),
     [
-        45,
+        (45, 55),
         pytest.param(
-            80, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="votes can be forged")
+            80, 132, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="votes can be forged")
         ),
     ],
 )
-def test_young_store_learns_a_sixfold_peak(min_units):
+def test_young_store_learns_a_sixfold_peak(min_units, max_units):
     """The bound on other stores' influence permits 2.5 times the store's own 20 units."""
     means = np.full((1164, 8), 20)
     means[72:79] = means[436:443] = means[800:807] = 120
@@ -127,4 +127,4 @@ def test_young_store_learns_a_sixfold_peak(min_units):
     young, blend = FeatureTable(histories[3].slice_periods(1074, 1164)), blend_tables(histories[:3])
     without_votes = {name: tensor for name, tensor in blend.items() if not name.startswith("demand4.")}
     assert forecast_demand(without_votes, young, 7).mean() == pytest.approx(2.5 * 20, rel=0.1)
-    assert min_units < forecast_demand(blend, young, 7).mean() < 1.1 * 120
+    assert min_units < forecast_demand(blend, young, 7).mean() < max_units

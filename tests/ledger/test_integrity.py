@@ -88,8 +88,9 @@ def test_copy_whose_pages_date_from_different_times_is_replaced():
         assert client.send("GET", "/models/2/lineage").json == expected
 
 
-def test_deeply_nested_entry_or_row_is_invalid():
-    nested = msgspec.Raw(b"\x91" * 10**6 + b"\xc0")
+@pytest.mark.parametrize("depth", [10**6] if sys.version_info >= (3, 14) else [5000, 10**6])
+def test_deeply_nested_entry_or_row_is_invalid(depth):
+    nested = msgspec.Raw(b"\x91" * depth + b"\xc0")
     with pytest.raises(ValueError, match="nested too deeply"):
         decode_entry(msgspec.msgpack.encode([FORMAT_VERSION, b"", [], nested]))
     row = msgspec.msgpack.encode([*msgspec.structs.astuple(ClientRow("a", 0, None, 1)), nested])
