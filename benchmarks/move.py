@@ -98,7 +98,7 @@ def time_backup(admin, name, path):
         "backup": lambda: back_up_federation(admin, name, path),
         "verify": lambda: verify_backup(path),
         "restore": lambda: restore_federation(admin, path, replaces=True),
-        "resume": lambda: admin.resume_federation(name, confirm=name),
+        "resume": lambda: admin.resume_federation(name, confirm=name, keep_training=True),
         "revoke": lambda: admin.revoke_client(name, "store-0"),
     }
     return {step: round(timeit.timeit(run_step, number=1), 3) for step, run_step in steps.items()}

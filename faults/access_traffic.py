@@ -92,7 +92,9 @@ class AccessTraffic:
     def _resume_after_restore(self) -> None:
         if self._cluster.admin.get_phase(FEDERATION).phase == "suspended":
             self._expected_entries.clear()
-            self._cluster.admin.resume_federation(FEDERATION, confirm=FEDERATION, take_over=True)
+            self._cluster.admin.resume_federation(
+                FEDERATION, confirm=FEDERATION, take_over=True, keep_training=True
+            )
 
     def _sync_client(self, client: Credentials, kill_after_line_count: int = 0) -> int:
         """Return the number of executed lines, or 0 if the process was killed."""

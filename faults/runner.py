@@ -131,7 +131,7 @@ class EpisodeRunner:
 
         def resume_federations() -> None:
             for each in sorted({name, *admin.get_cluster_status().suspended_federations}):
-                admin.resume_federation(each, confirm=each, take_over=True)
+                admin.resume_federation(each, confirm=each, take_over=True, keep_training=True)
 
         self._wait_until("suspend the federation", lambda: admin.get_phase(name).phase != "suspended")
         self._wait_until("resume the federations", resume_federations)
