@@ -10,6 +10,7 @@ import pytest
 from fedkin.client.admin.audit import audit_model, audit_uploads
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.ledger.rules.imports import CLIENT_DECODER, MODEL_DECODER
+from fedkin.protocol.names import hash_token
 from fedkin.server.backup.formats import ClientPage, SegmentRows, decode_block
 from fedkin.server.runtime.jobs import rank_nodes
 from fedkin.testing import LocalCluster
@@ -23,12 +24,20 @@ from tests.archive.clusters import (
     sync_client,
     unmount_archive,
 )
-from tests.http.raw_client import read_metrics
+from tests.http.raw_client import RawClient, read_metrics
 from tests.object_store.s3_servers import run_minio
 from tests.transfer.commands import resume_federation, run_command
 from tests.transfer.long_histories import SYNC_COUNT, create_long_history, open_client, read_history
 
 SETTINGS = {"archive_interval_s": 0.1}
+
+
+def check_rehearsal_reads(rehearsal, clients):
+    """It has each client's token, but admits a client only after a rotation."""
+    for client in clients:
+        assert rehearsal.admin.find_client("chain", client.client_id).token_hash == hash_token(client.token)
+        token = rehearsal.admin.rotate_client("chain", client.client_id).token
+        assert RawClient(rehearsal, token, client.prefix).send("GET", "/model").status == 200
 
 
 def wait_for_backup(cluster, node_index=0):
@@ -152,7 +161,8 @@ def test_erasure_and_deletion_reach_the_backup():
         wait_until(lambda: not has_client_data(cluster.archive, "a", payload_part), "the erasure is done")
         wait_for_backup(cluster)
         with restore_archive(cluster.archive, 1, "--rehearsal") as rehearsal:
-            assert [get_read_status(rehearsal, each) for each in clients] == [401, 200, 200]
+            assert rehearsal.admin.find_client("chain", "a").token_hash is None
+            check_rehearsal_reads(rehearsal, clients[1:])
         cluster.admin.delete_federation("chain", confirm="chain")
         wait_until(lambda: not list_objects(cluster.archive), "the backup is deleted")
         assert "has no backup" in run_command(
@@ -214,6 +224,8 @@ def test_former_owner_cannot_damage_the_backup(tmp_path):
             sync_until_done(open_client(owner, clients[1]), 2)
             wait_for_backup(owner)
         wait_until(lambda: get_cluster_status(former)["fenced_federations"], "the former owner is fenced")
+        send_admin_request(former, "DELETE", "?confirm=chain").assert_error(409, "conflict", "--rehearsal")
+        resume_federation(former, "chain", "--rehearsal")
         assert send_admin_request(former, "DELETE", "?confirm=chain").status == 204
         with restore_archive(archive) as restored:
             sequences = [
@@ -238,7 +250,7 @@ def test_restore_survives_a_damaged_segment_and_the_owner_repairs_it(damage):
             output = run_command(rehearsal, "federation", "restore", "--from-archive", "chain", exit_code=4)
             assert "The latest uploads 1 of b, 1 of c are lost" in output
             resume_federation(rehearsal, "chain", "--rehearsal")
-            assert [get_read_status(rehearsal, each) for each in clients] == [200, 200, 200]
+            check_rehearsal_reads(rehearsal, clients)
             assert rehearsal.admin.get_upload("chain", "a", 2)["weight"][0] == 2
             wait_for_backfill(rehearsal)
             cluster.admin.erase_client("chain", "c", confirm="c")  # It makes the owner read every segment.
