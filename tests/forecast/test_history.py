@@ -62,6 +62,23 @@ def test_the_price_of_a_promotion_ends_with_it():
     assert np.isnan(history.prices[2:, 1]).all()
 
 
+@pytest.mark.parametrize(
+    ("reduced_days", "expected_prices"),
+    [
+        ([6, 13, 20, 27], [2] * 6 + [1]),
+        ([9, 10, 16, 17, 23, 24], [2, 2, 1, 1, 2, 2, 2]),
+        ([6, 13, 20], [2] * 7),
+        ([8, 17, 26, 27], [2] * 7),
+        ([26, 27], [1] * 7),
+        ([8, 23, 24, 25, 26, 27], [1] * 7),
+    ],
+    ids=["weekly", "two weekdays", "ended", "irregular", "first cut", "lasting cut"],
+)
+def test_discount_is_expected_only_where_it_recurs_or_lasts(reduced_days, expected_prices):
+    history = create_history([(day, 0, 1, 1.0 if day in reduced_days else 2.0, 0) for day in range(28)])
+    assert history.fill_regular_prices(horizon=7).prices[28:, 0].tolist() == expected_prices
+
+
 def test_a_mistyped_year_does_not_extend_the_history():
     history = create_history([(-20 * MAX_HISTORY_DAYS, 0, 1), (0, 0, 1), (1, 0, 1), (10**5, 0, np.nan)])
     assert history.units.shape == history.prices.shape == (2, 1)

@@ -5,6 +5,7 @@ import pytest
 
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.inputs import INPUT_SLICES
+from fedkin.forecast.lead_time import forecast_lead_time_demand
 from fedkin.forecast.local_effects import PROMOTION
 from fedkin.forecast.model import CALENDAR_NAME, LINEAR_NAMES, forecast_demand
 from fedkin.forecast.pooling.tables import (
@@ -93,6 +94,21 @@ def test_no_parameters_move_a_week_beyond_the_bound(
         )
         np.testing.assert_allclose(forecast_demand(model, table, 3), forecast[:3], rtol=1e-4)
         assert np.abs(np.log(forecast / own_forecast)).max() < np.log(1.01 * min(4, 2 * max_product_ratio))
+
+
+@pytest.mark.parametrize(("day_count", "lead_time_days"), [(120, 7), (400, 21)])
+def test_no_parameters_move_a_quantile_beyond_the_bound(day_count, lead_time_days):
+    table, generator = FeatureTable(create_history(np.full((day_count, 8), 200), 0)), np.random.default_rng(0)
+    levels = [0.05, 0.5, 0.8, 0.95, 0.99]
+    own_quantiles = forecast_lead_time_demand(INITIAL_PARAMETERS, table, lead_time_days, levels).quantiles
+    for scale in np.geomspace(1e-3, 3, 6):
+        model = {
+            name: tensor + np.float32(scale) * generator.standard_normal(tensor.shape, np.float32)
+            for name, tensor in INITIAL_PARAMETERS.items()
+        }
+        model[SEASON_VOTES_NAME][:] = model[OFFER_VOTES_NAME][:] = 0
+        quantiles = forecast_lead_time_demand(model, table, lead_time_days, levels).quantiles
+        assert np.abs(np.log(quantiles / own_quantiles)).max() < np.log(1.01 * 1.25)
 
 
 @pytest.mark.parametrize(("lift", "max_ratio"), [(1.2, 1.7), (4, 4.1)])

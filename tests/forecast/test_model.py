@@ -154,15 +154,19 @@ def test_the_local_correction_grows_with_the_evidence():
 
 
 def test_lumpy_demand_is_forecast_at_its_mean():
-    generator = np.random.default_rng(0)
-    units = (generator.random((200, 400)) < 0.15) * generator.geometric(1 / 12, (200, 400))
-    days, columns = np.indices(units.shape).reshape(2, -1)
-    history = SalesHistory.from_rows(
-        np.datetime64("2025-01-06") + days.astype("m8[D]"), columns, units.ravel()
-    )
-    table = FeatureTable(history)
-    forecast = forecast_demand(train_model(create_initial_parameters(400), table, seed=0), table, 28)
-    assert forecast.mean() == pytest.approx(0.15 * 12, rel=0.05)
+    """One store's forecast has a sampling error of about 4%, so the bias is measured over six."""
+
+    def forecast_mean(seed):
+        generator = np.random.default_rng(seed)
+        units = (generator.random((200, 400)) < 0.15) * generator.geometric(1 / 12, (200, 400))
+        days, columns = np.indices(units.shape).reshape(2, -1)
+        history = SalesHistory.from_rows(
+            np.datetime64("2025-01-06") + days.astype("m8[D]"), columns, units.ravel()
+        )
+        table = FeatureTable(history)
+        return forecast_demand(train_model(create_initial_parameters(400), table, seed=0), table, 28).mean()
+
+    assert np.mean([forecast_mean(seed) for seed in range(6)]) == pytest.approx(0.15 * 12, rel=0.05)
 
 
 def test_each_product_repeats_its_own_season():

@@ -45,14 +45,17 @@ class ZeroRuns:
         if history.stock is not None:
             has_sale |= is_zero & (history.stock > 0)
             is_zero &= ~has_sale
+        week_lags = np.array([7, 14]) if history.period_days == 1 else np.array([len(units)])
         counts, zero_counts, totals, surprisals, lengths = np.zeros((5, units.shape[1]))
         for period, period_units in enumerate(np.nan_to_num(units)):
             # The beta-binomial probability of one more zero. Few sales leave the share of zeros uncertain.
             known_counts = counts.clip(1)
             priors = (1 + totals / known_counts / _PRIOR_SHAPE) ** -_PRIOR_SHAPE + known_counts**-2
             probabilities = (zero_counts + lengths + priors) / (counts + lengths + priors + 1)
-            surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0))
             lengths += is_zero[period]
+            # A run that each of the last weeks had on the same weekdays is the product's schedule.
+            is_weekly = (self._lengths[(period + 1 - week_lags).clip(0)] == lengths).all(axis=0)
+            surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0) & ~is_weekly)
             # A run enters the statistics when it ends, and an improbable one counts as a single zero.
             is_end = has_sale[period]
             added_counts = np.where(surprisals < MIN_SURPRISAL, lengths, 1) * is_end

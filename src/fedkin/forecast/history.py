@@ -22,7 +22,7 @@ PROMOTION_KIND_COUNT = 256
 MIN_PRICE_WEIGHT = 1e-9
 """A period's price is the mean over its units. A row without any has this weight."""
 _MATURE_DAYS = 364
-_MIN_MARKDOWN_RATIO = 0.85
+_MIN_MARKDOWN_RATIO, _PRICE_HISTORY_LENGTH = 0.85, 56
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
@@ -229,21 +229,34 @@ class SalesHistory:
         padding = ((0, max(0, self.period_count + horizon - len(self.prices))), (0, 0))
         prices = np.pad(self.prices, padding, constant_values=np.nan)
         promotions = np.pad(self.promotions, padding)
-        regular_prices = np.full(prices.shape[1], np.nan, np.float32)
-        latest = np.full((3, prices.shape[1]), np.nan, np.float32)
-        for period in range(self.period_count + horizon):
-            is_regular, is_known = promotions[period] == 0, ~np.isnan(prices[period])
-            np.copyto(regular_prices, prices[period], where=is_regular & is_known)
-            if period < self.period_count and self.period_days == 1:
-                np.copyto(latest, np.vstack([latest[1:], prices[period]]), where=is_regular & is_known)
-            if period == self.period_count - 1:
-                # A few reduced units lower the mean price of one day a little.
-                medians = np.median(latest, axis=0)
-                is_markdown = (regular_prices < medians) & (regular_prices > _MIN_MARKDOWN_RATIO * medians)
-                np.copyto(regular_prices, medians, where=is_markdown)
-            if period >= self.period_count:
-                np.copyto(prices[period], regular_prices, where=is_regular)
+        known_prices = np.where(promotions == 0, prices, np.nan)
+        week_prices = _predict_week_prices(known_prices[: self.period_count], self.period_days)
+        for step, period in enumerate(range(self.period_count, self.period_count + horizon)):
+            np.copyto(week_prices, known_prices[period], where=~np.isnan(known_prices[period]))
+            np.copyto(prices[period], week_prices[step % len(week_prices)], where=promotions[period] == 0)
         return dataclasses.replace(self, prices=prices, promotions=promotions)
+
+
+def _predict_week_prices(prices: Floats, period_days: int) -> Floats:
+    """Return the prices of the week after `prices`, by (period, product). Both are NaN where unknown."""
+    week_length = 7 // period_days
+    padding = 3 * week_length + -len(prices) % week_length
+    prices = np.pad(prices, ((padding, 0), (0, 0)), constant_values=np.nan)
+    weeks = prices.reshape(-1, week_length, prices.shape[1])
+    # A weekday's discount recurs as far as each of the last three weeks had it.
+    ratios = (weeks / np.fmax.reduce(weeks, axis=1, keepdims=True))[-3:]
+    ratios = np.where(np.isnan(ratios).sum(axis=0) > 1, 1, np.fmax.reduce(ratios))
+    prices = np.asarray(weeks / ratios, np.float32).reshape(-1, prices.shape[1])
+    known_last = np.argsort(~np.isnan(prices), axis=0, kind="stable")[-_PRICE_HISTORY_LENGTH:]
+    prices = np.take_along_axis(prices, known_last, axis=0)
+    if period_days == 7:
+        return prices[-1:]
+    # A cut is temporary if recent ones were. A few reduced units lower one day's mean price a little.
+    maxima = np.lib.stride_tricks.sliding_window_view(prices, 4, axis=0).max(axis=2)
+    has_short_cuts = (prices[4:-4] < _MIN_MARKDOWN_RATIO * np.minimum(maxima[:-5], maxima[5:])).any(axis=0)
+    medians = np.where(has_short_cuts, np.median(prices[-7:], axis=0), np.median(prices[-3:], axis=0))
+    is_temporary = (prices[-1] < medians) & (has_short_cuts | (prices[-1] > _MIN_MARKDOWN_RATIO * medians))
+    return np.asarray(ratios * np.where(is_temporary, medians, prices[-1]), np.float32)
 
 
 def detect_period_days(dates: Dates) -> int:

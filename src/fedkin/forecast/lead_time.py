@@ -9,7 +9,12 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.history import Floats
-from fedkin.forecast.model import forecast_demand, predict_units, prepare_forecast
+from fedkin.forecast.model import (
+    forecast_demand,
+    predict_units,
+    prepare_forecast,
+    recreate_initial_parameters,
+)
 from fedkin.forecast.product_states import find_product_states
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.schema import Parameters
@@ -54,14 +59,15 @@ def forecast_lead_time_demand(
         raise ConfigurationError(f"service_levels {list(service_levels)} must lie between 0 and 1")
     forecast = forecast_demand(parameters, table, period_count)
     is_returning = find_product_states(table)["returning"]
-    parameters, table = prepare_forecast(parameters, table)
     forecast *= 1 if shares is None else shares
     means = forecast.sum(axis=0)
+    shared_examples = prepare_forecast(parameters, table)[1].create_forecast_examples(period_count)
+    # Only the bounded mean comes from other stores, so its bound holds for the quantiles too.
+    parameters, table = prepare_forecast(recreate_initial_parameters(parameters), table)
     examples = table.create_forecast_examples(period_count)
+    noise = examples.get_feature("noise")[: len(means)]
     deviations = _estimate_deviations(
-        forecast,
-        examples.get_feature("noise")[: len(means)],
-        np.where(is_returning, _RETURNING_LEVEL_DEVIATION, _LEVEL_DEVIATION),
+        forecast, noise, np.where(is_returning, _RETURNING_LEVEL_DEVIATION, _LEVEL_DEVIATION)
     )
     past_means, errors, weights = _collect_errors(parameters, table, period_count)
     group_count = min(max(len(errors) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
@@ -79,7 +85,8 @@ def forecast_lead_time_demand(
     ]
     standard_errors = np.array(group_quantiles)[np.searchsorted(boundaries, means)].T
     # A new product's level is also uncertain, by a log-normal factor. The two errors share the quantile.
-    level_deviations = examples.level_deviations[: len(means)] * ~is_returning
+    level_deviations = np.minimum(examples.level_deviations, shared_examples.level_deviations)[: len(means)]
+    level_deviations *= ~is_returning
     level_shares = level_deviations**2 / (level_deviations**2 + 4 * deviations**2 / (means + _COUNT_OFFSET))
     normal_errors = np.array([NormalDist().inv_cdf(level) for level in service_levels])[:, None]
     roots = np.sqrt(means * np.exp(normal_errors * level_deviations * np.sqrt(level_shares)) + _COUNT_OFFSET)
@@ -102,6 +109,7 @@ def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: i
     """Return the forecast totals, their standardized errors and their weights at earlier origins."""
     history, priors = table.history, table.reader.priors
     assert priors is not None
+    current = table.create_forecast_examples(period_count).select_rows(np.arange(table.reader.product_count))
     # A season that is fitted to these very periods would hide their errors.
     table = table.apply_priors(priors._replace(store_log_indexes=priors.shared_store_log_indexes))
     # Past forecasts skip as many periods as lie between the last sale and the order date.
@@ -122,7 +130,9 @@ def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: i
         noise, is_new = (examples.get_feature(name)[: units.shape[1]] for name in ("noise", "is_new"))
         means = forecast.sum(axis=0)
         errors = np.sqrt(np.nansum(units, axis=0) + _COUNT_OFFSET) - np.sqrt(means + _COUNT_OFFSET)
-        errors /= _estimate_deviations(forecast, noise)
+        # An error that has since raised the level or the noise would otherwise count twice.
+        growth = (current.levels / examples.levels[: len(means)]).clip(1)
+        errors /= _estimate_deviations(forecast * growth, np.maximum(noise, current.get_feature("noise")))
         decay = 0.5 ** ((last_origin - origin) * history.period_days / _AGE_HALF_LIFE_DAYS)
         is_used = (
             (means > 0) & (is_new == 0) & ~table.reader.zero_runs.get_current_runs(origin).is_out_of_stock

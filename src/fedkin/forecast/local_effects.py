@@ -28,9 +28,11 @@ _LOG_OFFSET = 2.0
 _PRIOR_VARIANCE = 0.04
 _MIN_VARIANCE = 0.001
 _PRIOR_TAIL_COUNT = 6
-_FIRST_WIDENING = 3.0
+_FIRST_WIDENING, _FIRST_RIDGE = 3.0, 0.01
 _ITERATION_COUNT = 3
 _BLOCK_DECAY = 0.85
+# From this share, chance explains what the blocks do not have in common, and the prior allows for it.
+_FULL_RECURRING_SHARE = 0.5
 # The noise of one period is correlated between products, so more products than this add little evidence.
 _MAX_INDEPENDENT_PRODUCT_COUNT = 8
 
@@ -93,18 +95,35 @@ def fit_local_effects(
     responses -= log_offsets.reshape(shape)
     block_weights = np.float32(_BLOCK_DECAY) ** np.arange(block_count, dtype=np.float32)[::-1, None]
     moments = np.empty((product_count, covariate_count + 1, covariate_count + 1))
+    month_sums = np.zeros((block_count, MONTH.stop - MONTH.start))
     for start in range(0, product_count, 256):  # All products at once would copy the covariates twice.
         part = slice(start, start + 256)
         rows = np.concatenate([covariates.reshape(*shape, -1)[part], responses[part, ..., None]], axis=3)
         rows -= (weights[part] / counts[part].clip(1))[:, :, None] @ rows
         rows *= (weights[part] * np.sqrt(block_weights))[..., None]
+        precisions = 1 / (_PRIOR_VARIANCE + 1 / means[part])
+        month_sums += np.tensordot(precisions, (rows[..., None, :, -1] @ rows[..., MONTH])[:, :, 0], 1)
         rows = rows.reshape(len(rows), period_count, -1)
         moments[part] = rows.transpose(0, 2, 1) @ rows
     degrees_of_freedom = ((counts - 1).clip(0) * block_weights).sum(axis=(1, 2))
     is_measured = degrees_of_freedom >= 1
     excesses = moments[is_measured, -1, -1] / degrees_of_freedom[is_measured] - 1 / means[is_measured]
     prior_variance = max(_PRIOR_VARIANCE, float(np.median(excesses)) if len(excesses) else 0)
-    return _solve_hierarchy(moments, degrees_of_freedom, prior_variance + 1 / means)
+    effects = _solve_hierarchy(moments, degrees_of_freedom, prior_variance + 1 / means)
+    share = _estimate_recurring_share(month_sums, (counts.sum(axis=0) * block_weights)[:, 0])
+    share = min(1, share / _FULL_RECURRING_SHARE)
+    effects.own[:, MONTH] *= share
+    effects.store_own[MONTH] *= share
+    return effects
+
+
+def _estimate_recurring_share(block_sums: Doubles, block_weights: Floats) -> float:
+    """Return the part of the summed `block_sums` (block, covariate) that the blocks have in common."""
+    total_square = np.square(block_sums.sum(axis=0)).sum()
+    pair_share = 1 - np.square(block_weights).sum() / max(block_weights.sum() ** 2, 1e-9)
+    if total_square * pair_share < 1e-9:
+        return 1.0
+    return float(np.clip((1 - np.square(block_sums).sum() / total_square) / pair_share, 0, 1))
 
 
 def compute_design_shares(weights: Floats, covariates: Floats, block_length: int, variance: float) -> Floats:
@@ -126,7 +145,8 @@ def _solve_hierarchy(moments: Doubles, degrees_of_freedom: Floats, prior_varianc
     """Alternate between the coefficients and their variances.
 
     A product's deviation from the store has a Student's t prior, so that one that sells only on weekends
-    keeps its pattern. The first iteration starts wide, since the pattern would otherwise pass for noise.
+    keeps its pattern. The first iteration starts wide, and from the variance within weekdays, since the
+    pattern would otherwise pass for noise.
     """
     grams, products, squares = moments[:, :-1, :-1], moments[:, :-1, -1], moments[:, -1, -1]
     identity = np.eye(COVARIATE_COUNT)
@@ -135,7 +155,11 @@ def _solve_hierarchy(moments: Doubles, degrees_of_freedom: Floats, prior_varianc
     groups = np.repeat(np.arange(len(_GROUP_SIZES)), _GROUP_SIZES)
     is_same_group = (groups[:, None] == groups).astype(np.float64)
     discount = min(1, _MAX_INDEPENDENT_PRODUCT_COUNT / max(1, int(np.count_nonzero(degrees_of_freedom))))
-    variances = (squares + 2 * prior_variances) / (degrees_of_freedom + 2)
+    weekday_inverses = np.linalg.inv(grams[:, WEEKDAYS, WEEKDAYS] + _FIRST_RIDGE * np.eye(7))
+    explained = np.vecdot(products[:, WEEKDAYS], (weekday_inverses @ products[:, WEEKDAYS, None])[..., 0])
+    weekday_counts = 7 - _FIRST_RIDGE * weekday_inverses.trace(axis1=1, axis2=2)
+    residual_counts = (degrees_of_freedom - weekday_counts).clip(0)
+    variances = ((squares - explained).clip(0) + 2 * prior_variances) / (residual_counts + 2)
     precisions = np.tile(1 / (_FIRST_WIDENING**2 * typical_squares), (len(grams), 1))
     for _ in range(_ITERATION_COUNT):
         covariances = np.linalg.inv(grams / variances[:, None, None] + precisions[:, None] * identity)

@@ -9,7 +9,7 @@ from fedkin.forecast.closures import find_trading_periods
 from fedkin.forecast.history import Floats
 from fedkin.forecast.level_guard import compute_guard_factors
 from fedkin.forecast.level_prior import pool_levels
-from fedkin.forecast.local_effects import LocalEffects, fit_local_effects
+from fedkin.forecast.local_effects import WEEKDAYS, LocalEffects, fit_local_effects
 from fedkin.forecast.priors import Priors
 from fedkin.forecast.seasons import fit_seasons
 from fedkin.forecast.windows import Window, WindowReader
@@ -126,8 +126,13 @@ class RecentSales:
         )
 
     def weigh_periods(self, window: Window, factors: Floats) -> tuple[Floats, Floats]:
-        """Return units and exposures with negative binomial weights, so that no promotion decides a mean."""
-        weights = window.is_used * (1 + self._excess_ratios) / (1 + self._excess_ratios * factors)
+        """Return units and exposures with negative binomial weights, so that no promotion decides a mean.
+
+        All weekdays weigh the same. Otherwise a shrunk weekday effect would change the week's total.
+        """
+        changes = window.covariates[..., WEEKDAYS] - self.usual_covariates[:, None, WEEKDAYS]
+        other_factors = factors / np.exp(np.vecdot(changes, self._coefficients[:, None, WEEKDAYS]))
+        weights = window.is_used * (1 + self._excess_ratios) / (1 + self._excess_ratios * other_factors)
         return weights * window.units, weights * factors
 
     def compare_sales(self, units: Floats, exposures: Floats, levels: Floats) -> LogRatios:

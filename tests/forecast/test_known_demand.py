@@ -1,0 +1,141 @@
+"""Seeded small stores with known demand, whose orders are compared with the truth and the plain methods."""
+
+import datetime
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+import pytest
+
+from fedkin.forecast.catalog import Catalog
+from fedkin.forecast.local_data import LocalData
+from fedkin.forecast.model import create_initial_parameters
+from fedkin.forecast.order_plan import OrderPlan
+from fedkin.forecast.sales import SalesTable
+
+PRODUCTS = [f"p{index:02}" for index in range(20)]
+REGULAR_PRICE = 2.5
+
+
+class Scenario(NamedTuple):
+    means: np.ndarray
+    """By (day, product). The last 7 days are those of the order."""
+    checked_count: int
+    """The number of first products whose orders are summed."""
+    prices: np.ndarray | None = None
+    period_days: int = 1
+    tolerance: float = 0.25
+    """The largest relative error of the mean and the median."""
+
+
+def create_means(generator, day_count):
+    return np.tile(generator.uniform(10, 40, len(PRODUCTS)), (day_count + 7, 1))
+
+
+def draw_weekdays(generator, day_count, weekday_count):
+    """Return by day whether it is one of `weekday_count` consecutive weekdays."""
+    return ((np.arange(day_count + 7) + generator.integers(7)) % 7 < weekday_count)[:, None]
+
+
+def create_weekday_launch(generator, seed):
+    means, weekday_count = create_means(generator, 200), 1 + seed % 3
+    means[:, :5] *= draw_weekdays(generator, 200, weekday_count) * 4 / weekday_count
+    means[: -7 * (5 + seed % 5), :5] = 0
+    return Scenario(means, 5)
+
+
+def create_weekday_restriction(generator, seed):
+    means, day_count = create_means(generator, 200), 7 * (5, 9, 13, 20)[seed % 4]
+    means[-day_count:, :5] *= 1.5 * draw_weekdays(generator, 200, 1 + seed % 3)[-day_count:]
+    return Scenario(means, 5)
+
+
+def create_recurring_discount(generator, seed):
+    means = create_means(generator, 200)
+    is_discounted = np.zeros(means.shape, bool)
+    is_discounted[:, :5] = (np.arange(len(means))[::-1, None] - seed // 3) % 7 < 1 + seed % 2
+    price_ratio = generator.uniform(0.6, 0.85)
+    prices = REGULAR_PRICE * np.where(is_discounted, price_ratio, 1)
+    return Scenario(means * np.where(is_discounted, price_ratio**-2, 1), 5, prices)
+
+
+def create_single_peak(generator, seed, period_days=1):
+    means = create_means(generator, 7 * (16, 22, 30, 43)[seed % 4])
+    stop = -7 * (4 + generator.integers(2))
+    means[stop - 14 : stop] *= generator.uniform(2.5, 4)
+    return Scenario(means, len(PRODUCTS), None, period_days, 0.2 if period_days == 1 else 0.35)
+
+
+def create_weekly_peak(generator, seed):
+    return create_single_peak(generator, seed, 7)
+
+
+def create_lasting_rise(generator, seed):
+    means = create_means(generator, 7 * (16, 30)[seed % 2])
+    means[-7 * (4 + seed % 3) :] *= generator.uniform(3, 10)
+    # Training takes a part of the rise for growth.
+    return Scenario(means, len(PRODUCTS), tolerance=0.4)
+
+
+def compute_order(scenario, generator, today=None):
+    """Return the summed order lines, and the store's weekly sales of those products."""
+    today = today or datetime.date(2025, 1, 6) + datetime.timedelta(days=int(generator.integers(365)))
+    units = generator.poisson(scenario.means[:-7]).reshape(-1, scenario.period_days, len(PRODUCTS)).sum(1)
+    dates = np.datetime64(today) - scenario.period_days * np.arange(len(units), 0, -1)
+    rows = pl.DataFrame(
+        {
+            "date": dates.repeat(len(PRODUCTS)),
+            "product": PRODUCTS * len(units),
+            "units": units.ravel().astype(float),
+            "price": REGULAR_PRICE if scenario.prices is None else scenario.prices[:-7].ravel(),
+        }
+    ).with_columns(promotion=0.0, in_stock=pl.lit(None, pl.Boolean), store=pl.lit(None, pl.String))
+    plan = OrderPlan(today=today)
+    sales = plan.prepare_sales(SalesTable(rows.filter(pl.col("units") > 0), week_date="first"))
+    store = LocalData(sales, Catalog(PRODUCTS), None, plan)
+    parameters = store.refit(store.train(create_initial_parameters(len(PRODUCTS)), 0, None, 0))
+    order = store.forecast_lead_time(parameters, 7, [50, 95]).sort("product").head(scenario.checked_count)
+    totals, week_length = units[:, : scenario.checked_count].sum(axis=1), 7 // scenario.period_days
+    weekly_units = totals[len(totals) % week_length :].reshape(-1, week_length).sum(axis=1)
+    return order.select("mean_units", "units_50", "units_95").sum().row(0), weekly_units
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(
+    "create_scenario",
+    [
+        create_weekday_launch,
+        create_weekday_restriction,
+        create_recurring_discount,
+        create_single_peak,
+        create_weekly_peak,
+        create_lasting_rise,
+    ],
+)
+def test_order_and_quantiles_are_near_a_demand_that_the_last_weeks_show(create_scenario, seed):
+    generator = np.random.default_rng(seed)
+    scenario = create_scenario(generator, seed)
+    (mean_units, median_units, units_95), weekly_units = compute_order(scenario, generator)
+    demand = scenario.means[-7:, : scenario.checked_count].sum()
+    assert weekly_units[-1] == pytest.approx(demand, rel=0.2)
+    assert (mean_units, median_units) == pytest.approx((demand, demand), rel=scenario.tolerance)
+    assert demand <= units_95 <= max(1.25 * weekly_units.max(), (2 + 2 * scenario.tolerance) * demand)
+
+
+@pytest.mark.parametrize(
+    "day_count",
+    [
+        pytest.param(
+            60, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the level keeps the peak")
+        ),
+        120,
+        150,
+        300,
+    ],
+)
+def test_december_peak_is_not_expected_on_the_same_days_of_january(day_count):
+    means = np.full((day_count + 7, len(PRODUCTS)), 20.0)
+    means[-40:-25] *= 3
+    scenario = Scenario(means, len(PRODUCTS))
+    order, _ = compute_order(scenario, np.random.default_rng(0), datetime.date(2025, 1, 12))
+    assert order[0] == pytest.approx(means[-7:].sum(), rel=0.2)
