@@ -124,7 +124,9 @@ def pass_sales_reader(function: Command) -> Command:
     )
     @click.option(
         "--overlap",
-        type=click.Choice(["sum", "replace", "replace-reports", "replace-sections"]),
+        type=click.Choice(
+            ["sum", "sum-sections", "replace", "replace-reports", "replace-sections", "replace-blocks"]
+        ),
         help="For sales that occur again in another part of the file.",
     )
     @click.option("--week-date", type=click.Choice(["first", "last"]), help="The day that dates a week.")

@@ -41,7 +41,8 @@ class SectionAnswers:
         self._prefixes = tuple(text[:-1] for text in self._actions if text.endswith("*"))
         self._ends = {text.lower(): False for text in options.section_continuations}
         self._ends |= {text.lower(): True for text in options.section_ends}
-        self._selected_keys: set[str] = set()
+        self._selected_words: dict[str, set[str]] = {}
+        """By the key of the selected titles, their other words."""
         self.excludes_other_titles = False
         """Whether a filter names the counted title. Untitled rows then need an answer too."""
         for text in (*options.filters, *options.return_filters):
@@ -53,16 +54,21 @@ class SectionAnswers:
                 self._actions[value] = "count" if is_negated else "subtract"
             else:
                 self._actions[value] = "skip" if is_negated else "count"
-                self._selected_keys.update(() if is_negated else [_get_key(value)])
+                if not is_negated:
+                    self._selected_words.setdefault(_get_key(value), set()).update(_list_value_words(value))
             self.excludes_other_titles |= self._actions[value] == "count"
 
     def get_action(self, title: Title) -> _Action | None:
-        """Selecting 'Store: North' or 'Store 1' also answers 'Store: South' or 'Store 2'."""
+        """Selecting 'Store: North' or 'Store 1' also answers 'Store: South' or 'Store 2'.
+
+        A title with a further word in common, such as 'Store: North Shift: 2', may be the same store's.
+        """
         for text in title:
             if action := self._actions.get(text.lower()):
                 return action
-        if not self._selected_keys.isdisjoint(map(_get_key, title)):
-            return "skip"
+        selected = [self._selected_words[key] for key in map(_get_key, title) if key in self._selected_words]
+        if selected:
+            return "skip" if _list_value_words(title.text).isdisjoint(set().union(*selected)) else None
         return "count" if title.label.lower().startswith(self._prefixes) else None
 
     def get_end(self, section: Title, line: Title) -> bool | None:
@@ -104,8 +110,11 @@ def _check_titles(blocks: _Blocks, unanswered: list[Title]) -> None:
     doubtful = list(filter(may_name_other_rows, labels))[:1]
     labels = doubtful or labels
     titles = [title for title in unanswered if title.label in labels[:100]]
-    keys = [_get_key(text) for text in dict.fromkeys(title.text for title in titles[:100])]
-    alternatives = [title.text for title in titles[:100] if keys.count(_get_key(title.text)) > 1]
+    # The form with the fewest numbers that tells the titles apart also matches the next export.
+    forms = [list(dict.fromkeys(texts)) for texts in zip(*titles[:100], strict=True)]
+    texts = max(reversed(forms), key=len)
+    keys = list(map(_get_key, texts))
+    alternatives = [text for text in texts if keys.count(_get_key(text)) > 1]
     answers = [
         SalesOptions(filters=(f"{SECTION_HEADER}={text}",)) for text in alternatives[:3] if not doubtful
     ]
@@ -202,6 +211,10 @@ def _list_titles(blocks: Iterable[list[Title | None]]) -> list[Title]:
 def _get_key(text: str) -> str:
     """Return what alternatives share, such as 'store:' or 'store #'."""
     return re.sub(r"-?\d+([.,]\d+)*", "#", "".join(text.lower().partition(":")[:2]))
+
+
+def _list_value_words(text: str) -> set[str]:
+    return set(re.findall(r"\w+", text.lower())) - set(re.findall(r"\w+", _get_key(text)))
 
 
 def _format_pair(section: Title, line: Title) -> str:

@@ -14,7 +14,9 @@ from fedkin.protocol.files import write_atomically
 DateOrder: TypeAlias = Literal["dmy", "mdy", "ymd"]
 DecimalMark: TypeAlias = Literal["point", "comma"]
 WeekDate: TypeAlias = Literal["first", "last"]
-Overlap: TypeAlias = Literal["sum", "replace", "replace-reports", "replace-sections"]
+Overlap: TypeAlias = Literal[
+    "sum", "sum-sections", "replace", "replace-reports", "replace-sections", "replace-blocks"
+]
 
 REQUIRED_COLUMNS = ("date", "product", "units")
 KIND_COLUMNS = ("status", "transaction_type", "voided", "returned")

@@ -1,5 +1,7 @@
 """Asks about sales that occur in two blocks of a file, as when an appended export repeats a day."""
 
+import math
+
 import polars as pl
 
 from fedkin.forecast.sales.options import Overlap, SalesOptions
@@ -15,6 +17,8 @@ _MIN_CONFIRMED_SHARE = 0.8
 _MIN_DISTINCT_UNITS_COUNT = 4
 # The lines of two tills' receipts can alternate, so a sequence of two receipts can recur by chance.
 _MIN_REPEATED_RECEIPT_COUNT = 3
+# Single sales can repeat fewer products of a day by chance, and leave fewer days without any repetition.
+_MIN_REPEATED_PRODUCT_COUNT, _MIN_PLAIN_DAY_SHARE = 5, 1 / 3
 
 
 def remove_overlaps(
@@ -39,16 +43,14 @@ def remove_overlaps(
     is_sale = rows["is_sale"] & rows["units"].is_not_null() & ~match_pattern(rows["product"], TOTAL_PATTERN)
     first_rows = pl.Series(list(blocks), dtype=pl.UInt32)
     block_indexes = first_rows.search_sorted(rows["row"], "right") - 1
-    codes = [_remove_leading_zeros(rows[name], block_indexes) for name in ("store", "product", "receipt")]
+    codes = [_normalize_codes(rows[name], block_indexes) for name in ("store", "product", "receipt")]
     keys = rows.select(*codes, "is_subtracted", "date", *times).hash_rows()
-    sorted_keys = keys.filter(is_sale).sort()
-    is_duplicate = keys.is_in(sorted_keys.filter(sorted_keys == sorted_keys.shift()).implode())
     days = rows.select("row", "date", block=block_indexes).filter(is_sale)
-    is_newest_first = _is_newest_first(days, first_rows[1])
-    is_sale &= is_duplicate
+    is_sale &= _find_duplicates(keys, keys.filter(is_sale))
     sales = rows.select("row", "date", "product", "units", key=keys).with_row_index().filter(is_sale)
     indexes = first_rows.search_sorted(sales["row"], "right") - 1
     sales = sales.hstack(starts[indexes]).drop_nulls("date")
+    is_newest_first = _is_newest_first(sales, days)
 
     def find_replaced(part: str, *group: str) -> pl.Series:
         newest = pl.col(part).min() if is_newest_first else pl.col(part).max()
@@ -59,16 +61,27 @@ def remove_overlaps(
         "replace-sections": find_replaced("block", "label"),
     }
     is_repeated = masks["replace-reports"] | masks["replace-sections"]
-    if not is_repeated.any():
+    is_in_newer_block = find_replaced("block")
+    # Under different titles of one report, rows are those of two shifts, or those of two exports.
+    spans_titles = (is_in_newer_block & ~is_repeated).any()
+    if not is_repeated.any() and (not spans_titles or overlap == "sum-sections"):
         return rows, []
-    offered = [mode for mode, mask in masks.items() if mask.any()]
-    # 'replace' holds only while both readings agree, so a new section never replaces another unasked.
-    if (masks["replace-reports"] == masks["replace-sections"]).all():
-        offered = ["replace" if _is_exported_again(sales, is_repeated, days) else "replace-sections"]
+    offered = [mode for mode, mask in masks.items() if mask.any()] or ["sum-sections"]
+    # 'replace' holds only while all readings agree, so a new section never replaces another unasked.
+    if is_repeated.any() and (masks["replace-reports"] == masks["replace-sections"]).all():
+        is_plain = not spans_titles and _is_exported_again(sales, is_repeated, days)
+        offered = ["replace" if is_plain else "replace-sections"]
         masks[offered[0]] = is_repeated
+    masks["replace-blocks"] = is_in_newer_block
     if overlap is None or overlap not in masks:
+        is_repeated = is_repeated if is_repeated.any() else is_in_newer_block
         is_copy = sales.select(pl.struct("key", "units").is_duplicated()).to_series().filter(is_repeated)
-        offered.insert(len(offered) if 2 * is_copy.sum() > len(is_copy) else 0, "sum")
+        has_copies = 2 * is_copy.sum() > len(is_copy)
+        if offered == ["sum-sections"]:
+            offered.insert(0 if has_copies else 1, "replace-blocks")
+        else:
+            offered.insert(len(offered) if has_copies else 0, "sum")
+            offered += ["replace-blocks"] if spans_titles else []
         row, date, product = sales.filter(is_repeated).select("row", "date", "product").row(0)
         raise Question(
             f"{len(is_copy)} rows, such as row {row} ({product!r} on {date}), occur again in another part of "
@@ -81,21 +94,60 @@ def remove_overlaps(
     return remove_rows(rows, [("a newer row that replaces it", "product", is_replaced)])
 
 
-def check_repeated_days(rows: pl.DataFrame, overlap: Overlap | None) -> None:
-    """Ask about a day whose rows all occur twice, as after appending an export without its header."""
+def check_repeated_days(rows: pl.DataFrame, block_rows: list[int], overlap: Overlap | None) -> None:
+    """Ask about a day that occurs several times, as after appending an export without its header."""
     if overlap == "sum":
         return
-    hashes = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
-    days = rows.select("date", "units", hash=hashes).drop_nulls()
-    dates = days.group_by("date").agg(pl.col("hash").bitwise_xor()).filter(hash=0)["date"]
-    days = days.filter(pl.col("date").is_in(dates.implode()))
-    dates = days.filter(pl.col("units").n_unique().over("date") >= _MIN_DISTINCT_UNITS_COUNT)["date"]
-    if len(dates):
+    keys = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
+    days = _count_copies(rows, keys, pl.col("units").is_not_null()).filter(
+        pl.col("copy_counts").list.sum() == pl.col("len"), pl.col("units") >= _MIN_DISTINCT_UNITS_COUNT
+    )
+    causes = [
+        f"every row of {date} occurs {'twice' if count == 2 else f'{count} times'}"
+        for date, counts in days.select("date", "copy_counts").iter_rows()
+        if (count := math.gcd(*counts)) > 1
+    ]
+    if not rows["receipt"].count():
+        # A file of daily totals has one row for each product, and an earlier export may have fewer units.
+        blocks = pl.Series(sorted(block_rows), dtype=pl.UInt32).search_sorted(rows["row"], "right")
+        keys = rows.select("store", "product", "date_text", "time", "is_subtracted", block=blocks).hash_rows()
+        repeated_count = pl.col("copy_counts").list.len()
+        product_count = pl.col("len") - pl.col("copy_counts").list.sum() + repeated_count
+        days = _count_copies(rows, keys, pl.col("units") > 0).filter(
+            "is_restarted",
+            repeated_count >= (product_count / 2).clip(_MIN_REPEATED_PRODUCT_COUNT),
+            repeated_count.is_null().mean() >= _MIN_PLAIN_DAY_SHARE,
+            pl.col("len").filter(repeated_count.is_null()).median() >= 0.75 * product_count,
+        )
+        causes += [
+            f"most products have several rows on {date}, and one on other days" for date in days["date"]
+        ]
+    if causes:
         raise Question(
-            f"every row of {dates[0]} occurs twice. If an appended export repeats that day, remove the "
-            "copies, or append each export with its header. Otherwise both are sales.",
+            f"{causes[0]}. If an appended export repeats that day, remove the copies, or append each export "
+            "with its header. Otherwise all are sales.",
             [SalesOptions(overlap="sum")],
         )
+
+
+def _count_copies(rows: pl.DataFrame, keys: pl.Series, is_counted: pl.Expr) -> pl.DataFrame:
+    """Return the row count `len` by `date`. The other columns describe its repeated `keys`, or are null."""
+    rows = rows.select("date", "units", key=keys).filter(is_counted, pl.col("date").is_not_null())
+    copies = rows.filter(_find_duplicates(rows["key"], rows["key"])).with_columns(
+        is_copy=~pl.col("key").is_first_distinct()
+    )
+    copies = copies.group_by("date").agg(
+        pl.n_unique("units"),
+        copy_counts=pl.col("key").unique_counts(),
+        is_restarted=(pl.col("is_copy").cum_max() == pl.col("is_copy")).all(),
+    )
+    return rows.group_by("date").len().join(copies, on="date", how="left").sort("date")
+
+
+def _find_duplicates(keys: pl.Series, counted_keys: pl.Series) -> pl.Series:
+    """Return whether each of `keys` is in `counted_keys` twice. Sorting needs less memory than hashing."""
+    counted_keys = counted_keys.sort()
+    return keys.is_in(counted_keys.filter(counted_keys == counted_keys.shift()).implode())
 
 
 def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[int]:
@@ -123,11 +175,11 @@ def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[
     return start_rows[1:]
 
 
-def _remove_leading_zeros(codes: pl.Series, block_indexes: pl.Series) -> pl.Series:
-    """Return `codes` as a spreadsheet saves them, unless that merges two codes of one block."""
+def _normalize_codes(codes: pl.Series, block_indexes: pl.Series) -> pl.Series:
+    """Return `codes` in lower case and without leading zeros, unless that merges two codes of one block."""
     if codes.dtype == pl.UInt64:  # Receipts were hashed without their leading zeros.
         return codes
-    stripped = edit_texts(codes, lambda texts: texts.str.replace(r"^0+(\d+)$", "${1}"))
+    stripped = edit_texts(codes, lambda texts: texts.str.to_lowercase().str.replace(r"^0+(\d+)$", "${1}"))
     if stripped.n_unique() == codes.n_unique():
         return codes
     distinct = pl.DataFrame({"block": block_indexes, "code": codes, "stripped": stripped}).unique()
@@ -139,14 +191,24 @@ def _extract_times(dates: pl.Series) -> pl.Series:
     return dates.str.replace(r"^\d+[-./]\d+[-./]\d+[ T]?0*", "@").str.replace(r"(:00)+$", "")
 
 
-def _is_newest_first(sales: pl.DataFrame, second_block_row: int) -> bool:
-    """Return whether exports were added at the top of the file, judging by its earliest and latest days."""
-    earliest, latest = (sales.filter(pl.col("date") == end("date"))["row"].sort() for end in (pl.min, pl.max))
-    if earliest.is_empty():
+def _is_newest_first(sales: pl.DataFrame, days: pl.DataFrame) -> bool:
+    """Return whether exports were added at the top of the file, judging by the blocks that disagree.
+
+    The arguments are those of `_is_exported_again`.
+    """
+    spans = days.group_by("block").agg(first=pl.min("date"), last=pl.max("date")).drop_nulls().sort("block")
+    if sales.is_empty():
         return False
-    return bool(
-        latest[-1] < second_block_row <= earliest[-1] or max(latest[0], second_block_row) <= earliest[0]
-    )
+    totals = sales.group_by("key", "block").agg(pl.sum("units").abs())
+    totals = totals.join(spans.cast({"block": totals["block"].dtype}), on="block").sort("key", "block")
+    units, first, last = (pl.col(name).diff().to_physical() for name in ("units", "first", "last"))
+    # Of two exports that end on the same day, the newer has more units, unless the older was corrected.
+    is_descending = spans["last"][0] > spans["last"][-1]
+    is_upper_newer = (first <= 0) & ((last < 0) | ((last == 0) & (units < 0) & ((first < 0) | is_descending)))
+    votes = totals.select(
+        is_upper_newer.filter(pl.col("key") == pl.col("key").shift(), units != 0)
+    ).to_series()
+    return 2 * votes.sum() > len(votes)
 
 
 def _is_exported_again(sales: pl.DataFrame, is_replaced: pl.Series, days: pl.DataFrame) -> bool:

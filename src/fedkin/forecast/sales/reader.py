@@ -121,7 +121,7 @@ class _SalesFile:
         table = dataclasses.replace(table, cells=table.cells[[-1]])
         rows = parse_cells(rows, table, columns, headers, options, warnings)
         rows, replaced = remove_overlaps(rows, blocks, options.overlap)
-        check_repeated_days(rows, options.overlap)
+        check_repeated_days(rows, list(blocks), options.overlap)
         rows, excluded = rows.drop("time", "is_sale"), excluded + replaced
         check_last_number(rows, table, columns, options)
         rows = complete_units(rows, table, columns, headers, options, warnings)

@@ -1,0 +1,145 @@
+"""Exports of known sales that are split, repeated and reordered give the true total or a question."""
+
+import datetime
+import re
+
+import numpy as np
+import pytest
+
+from tests.forecast.answers import check_refusal, find_answers, inspect_file, read_total
+
+HEADER = "date,product,units"
+DATES = [datetime.date(2024, 3, 1) + datetime.timedelta(days=day) for day in range(12)]
+PRODUCT_COUNT = 12
+
+
+def draw_units(generator):
+    return generator.integers(4, 60, (len(DATES), PRODUCT_COUNT))
+
+
+def format_rows(units, days, columns=range(PRODUCT_COUNT), prefix="P"):
+    return [f"{DATES[day]},{prefix}{column},{units[day, column]}" for day in days for column in columns]
+
+
+def write_lines(path, lines):
+    path.write_text("\n".join([HEADER, *lines, ""]))
+    return path
+
+
+def draw_exports(generator, units):
+    """Return exports in the order of their creation. Each repeats the last day of the one before."""
+    last_days = sorted(generator.choice(range(2, len(DATES)), generator.integers(1, 4), replace=False))
+    exports, first_day = [], 0
+    for index, last_day in enumerate([*last_days, len(DATES) - 1]):
+        exported = units.copy()
+        if index < len(last_days):
+            exported[last_day] //= generator.choice([1, 2, 4])
+        prefix = generator.choice(["P", "p"]) if index else "P"
+        exports.append((exported, range(first_day, last_day + 1), prefix))
+        first_day = last_day - generator.integers(2)
+    return exports
+
+
+def check_total(path, expected_total, options):
+    """Return whether the file was read without a question."""
+    result = inspect_file(path, options)
+    if result.exit_code == 0:
+        assert read_total(path, options) == expected_total
+    else:
+        assert "--overlap" in result.output, result.output
+    return result.exit_code == 0
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_overlapping_exports_give_the_true_total_or_a_question(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    units = draw_units(generator)
+    separator = ["header", "equal titles", "different titles", "categories"][seed % 4]
+    is_prepended, day_order = generator.random() < 0.4, generator.choice([1, -1])
+    parts = []
+    if separator == "categories":
+        units[0, :6] = 0
+    for index, (exported, days, prefix) in enumerate(draw_exports(generator, units)):
+        rows = format_rows(exported, days[::day_order], prefix=prefix)
+        if separator == "categories":
+            bakery = format_rows(exported, [day for day in days[::day_order] if day], range(6), prefix)
+            rows = [
+                "Bakery",
+                *bakery,
+                "Dairy",
+                *format_rows(exported, days[::day_order], range(6, 12), prefix),
+            ]
+        elif separator != "header":
+            rows.insert(0, f"Exported by {'abcd'[index * (separator == 'different titles')]}")
+        parts.append(rows if "titles" in separator else [HEADER, *rows])
+    lines = [line for part in parts[:: -1 if is_prepended else 1] for line in part]
+    path = write_lines(tmp_path / "sales.csv", lines[lines[0] == HEADER :])
+    options = "--count-section 'Exported by *' --count-section Bakery --count-section Dairy"
+    assert not check_total(path, units.sum(), options)
+    check_total(path, units.sum(), f"{options} --overlap replace")
+    assert check_total(path, units.sum(), f"{options} --overlap replace-blocks")
+    if "titles" not in separator:
+        assert check_total(path, units.sum(), f"{options} --overlap replace-reports")
+    find_answers(path, units.sum(), options)
+
+
+@pytest.mark.parametrize(
+    "separator", [[], ["2024-03-12 18:00"], ["Total,,30"]], ids=["none", "time", "total"]
+)
+@pytest.mark.parametrize("seed", range(4))
+def test_exports_that_start_no_block_get_a_question(tmp_path, seed, separator):
+    generator = np.random.default_rng(seed)
+    units = draw_units(generator)
+    exports = draw_exports(generator, units)
+    lines = [line for exported, days, _ in exports for line in (*format_rows(exported, days), *separator)]
+    assert not check_total(write_lines(tmp_path / "sales.csv", lines), units.sum(), "")
+
+
+@pytest.mark.parametrize("copy_count", [2, 3, 5, 6])
+@pytest.mark.parametrize("first_day", [0, len(DATES) - 1])
+def test_any_number_of_copies_gets_a_question(tmp_path, copy_count, first_day):
+    units = draw_units(np.random.default_rng(0))
+    copies = format_rows(units, range(first_day, len(DATES))) * copy_count
+    path = write_lines(tmp_path / "sales.csv", format_rows(units, range(first_day)) + copies)
+    check_refusal(path, f"every row of {DATES[first_day]} occurs")
+
+
+def test_answer_for_two_shifts_does_not_sum_a_repeated_export(tmp_path):
+    early, late = (draw_units(np.random.default_rng(seed)) for seed in range(2))
+    report = ["Early", *format_rows(early, range(12)), "Late", *format_rows(late, range(12))]
+    path, total = write_lines(tmp_path / "sales.csv", report), early.sum() + late.sum()
+    options = find_answers(path, total, "--count-section Early --count-section Late")
+    find_answers(write_lines(path, [*report, HEADER, *report]), total, options)
+
+
+@pytest.mark.parametrize(
+    ("title_format", "first_value", "later_value"),
+    [
+        ("Store: {store},Shift: {value}", "early", "late"),
+        ("Shift: {value},Store: {store}", "early", "late"),
+        ("Store: {store},{value}", "early", "late"),
+        ("Store: {store},,{value}", "15", "17"),
+        ("Store: {store},Week {value}", "1", "2"),
+    ],
+)
+def test_saved_choice_of_a_store_never_leaves_out_its_later_rows(
+    tmp_path, title_format, first_value, later_value
+):
+    north, south = (draw_units(np.random.default_rng(seed)) for seed in range(2))
+
+    def create_report(days, value):
+        return [
+            title_format.format(store="North", value=value),
+            *format_rows(north, days[:-1]),
+            title_format.format(store="South", value=first_value),
+            *format_rows(south, days),
+        ]
+
+    path = write_lines(tmp_path / "sales.csv", create_report(range(6), first_value))
+    selection = re.search(r"--where 'section title=[^']*North[^']*'", inspect_file(path).output)[0]
+    options = find_answers(path, north[:5].sum(), selection)
+    write_lines(path, create_report(range(6), first_value) + create_report(range(6, 12), later_value))
+    if inspect_file(path, options).exit_code == 0:
+        assert read_total(path, options) == north[:5].sum() + north[6:11].sum()
+    else:
+        check_refusal(path, "it is unknown whether the rows under", options)
