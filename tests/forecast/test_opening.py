@@ -79,3 +79,31 @@ def test_plan_rows_alone_can_be_inspected(store):
         main, ["store", "inspect", "plan.csv", "--catalog", "catalog.csv"], catch_exceptions=False
     )
     assert result.exit_code == 0 and "--expected-daily-units" in result.output, result.output
+
+
+@pytest.mark.parametrize(
+    ("plan_count", "sale_count", "has_earlier_cycle", "expected_error"),
+    [
+        (0, 2, True, "needs a plan row for each product"),
+        (0, 2, False, "needs a plan row for each product"),
+        (1, 3, False, "needs a plan row for each product"),
+        (3, 0, True, "lacks the plan rows of 9 of 12 products"),
+        (3, 2, True, "lacks the plan rows of 9 of 12 products"),
+        (12, 12, True, None),
+    ],
+)
+def test_stated_volume_is_never_divided_among_a_part_of_the_products(
+    store, plan_count, sale_count, has_earlier_cycle, expected_error
+):
+    enroll_new_store(store)
+    write_plan(today := datetime.date.today())
+    if has_earlier_cycle:
+        store.run_command(*NEW_STORE, *VOLUME)
+    rows = [f"{today},{product},,2.5\n" for product in PRODUCTS[:plan_count]]
+    rows += [f"{today},{product},1,2.5\n" for product in PRODUCTS[:sale_count]]
+    (store.directory / "plan.csv").write_text("".join(["date,product,units,price\n", *rows]))
+    output = store.run_command(*NEW_STORE, *VOLUME, exit_code=int(expected_error is not None))
+    assert expected_error is None or expected_error in output
+    if has_earlier_cycle:
+        order = pl.read_csv("forecast.lead-time.csv")
+        assert order["mean_units"].to_list() == pytest.approx([7 * 600 / 12] * 12, rel=1e-3)

@@ -31,6 +31,18 @@ def test_first_days_of_a_store_and_of_a_product_are_not_flagged(load_store, day_
         assert not get_orders(load_store(rows))["a"]["check"]
 
 
+def test_last_week_has_the_units_of_days_on_which_the_product_sold_out(load_store):
+    rows = create_rows(map(add_days, range(-60, 0)), 20, "yes", products="bcdefgh")
+    rows += [(add_days(day), "a", *((18, "no") if day in (-2, -4) else (20, "yes"))) for day in range(-60, 0)]
+    assert get_orders(load_store(rows, "date,product,units,in_stock"))["a"]["last_week_units"] == 136
+
+
+def test_expired_plan_rows_may_outnumber_the_first_sales(load_store):
+    rows = [(add_days(-2), code, "", 2.5) for code in "abcdefgh"]
+    rows += [(add_days(day), code, 5, 2.5) for day in (-2, -1) for code in "ab"]
+    assert get_orders(load_store(rows, "date,product,units,price"))["a"]["last_week_units"] == 10
+
+
 def test_second_of_two_moderate_bulk_sales_counts_as_demand(load_store):
     """The demand is 140 if both were bulk sales, and 360 if a caterer now buys on two days of each week."""
     rows = create_rows(map(add_days, range(-120, 0)), 20) + [(add_days(day), "a", 110) for day in (-3, -2)]

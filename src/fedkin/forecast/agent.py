@@ -36,7 +36,7 @@ from fedkin.forecast.pooling.tables import RELATIVE_LEVELS_NAME, select_tables
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION, StoreSecret
 from fedkin.protocol.errors import ConfigurationError, FedkinError, ModelReplacedError
-from fedkin.protocol.schema import Bytes, Parameters
+from fedkin.protocol.schema import Bytes, Parameters, compute_digest
 from fedkin.protocol.shapes import fill_parameters
 
 T = TypeVar("T")
@@ -100,13 +100,17 @@ class Cycle:
         self._settings = settings
         self._adopted_path = settings.state_directory / "adopted_model.msgpack"
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
-        self._export_summary = ExportSummary.from_sales(sales)
+        self._token_digest = (
+            compute_digest(client.credentials.token.encode()) if isinstance(client, Client) else ""
+        )
         self._plan = dataclasses.replace(
             settings.plan, today=sales.get_business_date(datetime.datetime.now())
         )
         self._exported_on = sales.exported_on or self._plan.today
         self._data_type: type[LocalData] = OpeningData
-        if not is_before_opening(sales, self._plan):
+        is_opening = is_before_opening(sales, self._plan)
+        self._export_summary = ExportSummary.from_sales(sales, is_opening)
+        if not is_opening:
             sales, self._data_type = self._plan.prepare_sales(sales), LocalData
         self._cut_description = describe_cut_period(sales)
         self._sales: SalesTable | None = sales
@@ -114,7 +118,7 @@ class Cycle:
         self.data = self._data_type(sales, catalog, settings.holiday_region, self._plan)
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
-        self._has_forecast = False
+        self._has_forecast = self._has_secret = False
         self._has_forgotten_uploads = False
         """Whether the cluster knows uploads of this store, although the state directory had no model."""
         self._warnings = [f"rows left out: {issue}" for issue in sales.left_out]
@@ -128,8 +132,9 @@ class Cycle:
         self._load_candidate("cloud", self._cloud_path)
         self._check_export_age()
         self._check_export()
-        if "cloud" not in self.candidates or self._data_type is OpeningData:  # No sync updates it then.
-            self._exchange_model("cloud", self._fetch_first_model)
+        if "cloud" not in self.candidates or not self.data.is_trainable:  # No sync updates it then.
+            with self._report_errors("not synced"):
+                self._read_cloud_model()
         if len(self._catalog) < len(self._catalog_file):
             self._request_catalog_extension()
         self._sales = None
@@ -141,7 +146,7 @@ class Cycle:
             self._train_model()
         if (trained := self.candidates.get("trained")) is None:
             self._warnings.append("the history is too short to train on, so nothing was uploaded")
-        elif "cloud" in self.candidates:
+        elif "cloud" in self.candidates and self._has_secret:
             self._sync_model(trained)
         return self._write_forecast()
 
@@ -155,30 +160,41 @@ class Cycle:
                     return self._keep_model("blended", model)
             except ModelReplacedError:
                 model = self._call_cluster(Client.get_model)
-            self._warnings.append(f"a rollback has replaced the models before version {model.version}")
-            self.candidates.clear()
+            self._discard_models(model.version, "a rollback")
             self._keep_model("cloud", model)
-            self._save_candidate("cloud", self._adopted_path)
             self._train_model()
-            if "trained" in self.candidates:
+            if "trained" in self.candidates and self._has_secret:
                 self._sync_model(self.candidates["trained"])
 
-    def _fetch_first_model(self, client: Client) -> Model:
-        model = client.get_model()
+    def _read_cloud_model(self) -> None:
+        model = self._call_cluster(Client.get_model)
         sequence = model.get_upload_sequence()
         # The initial parameters have a version above 0 after a restore, and after an erasure of the uploads.
         if model.version and not sequence:
-            status = client.get_status()
+            status = self._call_cluster(Client.get_status)
             sequence = (
                 status.highest_sequence if status.restored_sequence is None else status.restored_sequence
             )
-        self._has_forgotten_uploads = sequence > 0
-        return model
+        self._has_forgotten_uploads = sequence > 0 and load_model(self._cloud_path) is None
+        if model.replacement or not model.lineage:  # It has no input that this store has trained since.
+            self._discard_models((model.replacement or model).version, "head office")
+        self._keep_model("cloud", model)
+
+    def _discard_models(self, version: int, cause: str) -> None:
+        """Drop the candidates and the files that descend from a cloud model before `version`."""
+        versions = [each.cloud_version for each in self.candidates.values() if each.cloud_version is not None]
+        if min(versions, default=version) < version:
+            self._warnings.append(f"{cause} has replaced the models before version {version}")
+            self.candidates.clear()
+            with suppress(OSError):  # The next save reports it.
+                for path in (self._adopted_path, self._cloud_path):
+                    path.unlink(missing_ok=True)
 
     def _train_model(self) -> None:
         start = self._choose_start()
         # Without a cloud model nothing is uploaded, and it is unknown whether the store had a secret.
         secret = self._load_secret() if "cloud" in self.candidates else None
+        self._has_secret = secret is not None
         if self.data.is_trainable:
             trained = self.data.train(
                 self._add_latest_tables(start),
@@ -191,7 +207,7 @@ class Cycle:
     def _load_secret(self) -> StoreSecret | None:
         settings, secret = self._settings, None
         path = (settings.secret_directory or settings.state_directory) / "secret.msgpack"
-        with self._report_errors("no product shared"):
+        with self._report_errors("not synced"):
             secret = load_or_create_secret(
                 path, settings.secret_copy_path, self._catalog.products, self._has_forgotten_uploads
             )
@@ -208,13 +224,16 @@ class Cycle:
         return secret
 
     def _write_forecast(self) -> CycleReport:
+        if not self.candidates:
+            self._train_model()
         # An untrained model can win the held-out days by chance, but has no holiday effects.
         names = [
             name
             for name, model in self.candidates.items()
             if not is_untrained(model.parameters) and math.isfinite(model.error)
         ]
-        name = min(names or self.candidates, key=lambda name: self.candidates[name].error)
+        # Without held-out days all errors are equal, and the latest model wins.
+        name = min(reversed(names or self.candidates), key=lambda name: self.candidates[name].error)
         parameters, settings = self.data.refit(self._add_latest_tables(self.candidates[name])), self._settings
         forecast = self.data.forecast(parameters, settings.horizon_days)
         lead_time = self.data.forecast_lead_time(parameters, settings.lead_time_days, settings.service_levels)
@@ -296,9 +315,15 @@ class Cycle:
 
     def _request_catalog_extension(self) -> None:
         with self._report_errors("catalog not checked"):
-            fingerprints = map(decode_fingerprint, self._call_cluster(Client.get_status).catalog_fingerprints)
-            if matches := [each for each in fingerprints if self._catalog_file.match_fingerprint(each)]:
-                self._use_fingerprint(matches[-1])
+            if (fingerprint := self._find_registered_fingerprint()) is not None:
+                self._use_fingerprint(fingerprint)
+
+    def _find_registered_fingerprint(self) -> Bytes | None:
+        """Return the federation's longest fingerprint with which the catalog file begins."""
+        fingerprints = map(
+            decode_fingerprint, self._call_cluster(Client.get_status).catalog_fingerprints[::-1]
+        )
+        return next(filter(self._catalog_file.match_fingerprint, fingerprints), None)
 
     def _request_larger_model(self, cloud: Candidate) -> None:
         """Continue in the federation's newest shape. Its added rows are untrained in every candidate."""
@@ -314,7 +339,8 @@ class Cycle:
 
     def _load_candidate(self, name: str, path: Path) -> None:
         model = load_model(path)
-        if model is None:
+        # After a change of the token, the cloud model may have been erased.
+        if model is None or (name == "cloud" and model.token_digest != self._token_digest):
             return
         if FINGERPRINT_NAME in model.parameters:
             # A store that returns to an earlier catalog keeps the products that it has shared since.
@@ -337,15 +363,21 @@ class Cycle:
         candidate = self.candidates[name]
         parameters = candidate.parameters | self._fingerprint
         with self._report_errors("not saved"):
-            save_model(path, SavedModel(parameters, candidate.cloud_version, self._catalog.products))
-
-    def _exchange_model(self, name: str, request_model: Callable[[Client], Model]) -> None:
-        """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""
-        with self._report_errors("not synced"):
-            self._keep_model(name, self._call_cluster(request_model))
+            save_model(
+                path,
+                SavedModel(parameters, candidate.cloud_version, self._catalog.products, self._token_digest),
+            )
 
     def _keep_model(self, name: str, model: Model) -> None:
-        self._add_candidate(name, fill_parameters(model.cloud_parameters, model.parameters), model.version)
+        """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""
+        parameters = fill_parameters(model.cloud_parameters, model.parameters)
+        match_fingerprint = self._catalog_file.match_fingerprint
+        if FINGERPRINT_NAME in parameters and not match_fingerprint(parameters[FINGERPRINT_NAME]):
+            # A copied model can have a later catalog than this store's, which is registered too.
+            fingerprint = self._find_registered_fingerprint()
+            if fingerprint is not None and match_fingerprint(fingerprint) == len(self._catalog_file):
+                parameters = parameters | {FINGERPRINT_NAME: fingerprint}
+        self._add_candidate(name, parameters, model.version)
         self._save_candidate(name, self._cloud_path)
 
     def _call_cluster(self, request: Callable[[Client], T]) -> T:

@@ -31,6 +31,8 @@ class SavedModel:
     cloud_version: int | None
     """The cloud model that it descends from. None if the store has never reached the cluster."""
     products: list[str]
+    token_digest: str = ""
+    """Of the token that the cycle used. An erasure always ends that token."""
 
 
 class _Version(msgspec.Struct):
@@ -43,6 +45,7 @@ class _SavedModelFile(msgspec.Struct):
     body: bytes
     digest: str
     format_version: Literal[1] = 1
+    token_digest: str = ""
 
 
 class _SecretFile(msgspec.Struct):
@@ -104,13 +107,16 @@ def load_or_create_secret(
     A secret of format 1 chose products by their index in the catalog `products`, and keeps that choice.
     `has_uploaded` says that the store must have had a secret.
     """
-    stored, copied = _load_secret(path), None
-    if copy_path is not None:
+    loaded: dict[Path | None, _SecretFile | None] = {}
+    errors = []
+    for each in filter(None, (path, copy_path)):
         try:
-            copied = _load_secret(copy_path)
-        except ConfigurationError:
-            if stored is None:  # The unreadable file may be the only copy.
-                raise
+            loaded[each] = _load_secret(each)
+        except ConfigurationError as error:
+            errors.append(error)
+    stored, copied = loaded.get(path), loaded.get(copy_path)
+    if errors and not (stored or copied):  # The unreadable file may be the only copy.
+        raise errors[0]
     # A replacement gives way to the original, once that is restored.
     content = min(filter(None, (stored, copied)), key=lambda each: each.is_replacement, default=None)
     if content is None:
@@ -142,7 +148,9 @@ def _load_secret(path: Path) -> _SecretFile | None:
 def save_model(path: Path, model: SavedModel) -> None:
     schema = Schema.from_parameters(model.parameters)
     body = schema.header + schema.pack(model.parameters).tobytes()
-    content = _SavedModelFile(model.cloud_version, model.products, body, compute_digest(body))
+    content = _SavedModelFile(
+        model.cloud_version, model.products, body, compute_digest(body), 1, model.token_digest
+    )
     save_file(path, content)
 
 
@@ -165,7 +173,8 @@ def load_model(path: Path) -> SavedModel | None:
         content = msgspec.msgpack.decode(data, type=_SavedModelFile)
         if compute_digest(content.body) != content.digest:
             raise ValueError("the digest does not match")
-        return SavedModel(load_parameters(content.body), content.cloud_version, content.products)
+        parameters = load_parameters(content.body)
+        return SavedModel(parameters, content.cloud_version, content.products, content.token_digest)
     except FileNotFoundError:
         return None
     except (OSError, ValueError, msgspec.DecodeError, InvalidUploadError) as error:

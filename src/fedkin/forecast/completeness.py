@@ -104,9 +104,11 @@ class ExportSummary(msgspec.Struct, frozen=True):
     first_date: datetime.date
     last_sale_dates: dict[str, datetime.date]
     ends_with_line_break: bool | None = None
+    opening_products: frozenset[str] = frozenset()
+    """Before the first complete day, the products among which the stated volume is divided."""
 
     @classmethod
-    def from_sales(cls, sales: SalesTable) -> Self:
+    def from_sales(cls, sales: SalesTable, is_opening: bool = False) -> Self:
         date = pl.col("date")
         products = (
             sales.rows.lazy()
@@ -121,6 +123,7 @@ class ExportSummary(msgspec.Struct, frozen=True):
             products.select(pl.col("first").min()).item() or datetime.date.min,
             {normalize_code(code): last for code, last in products.select("product", "last").iter_rows()},
             sales.ends_with_line_break,
+            frozenset(map(normalize_code, sales.rows["product"].unique() if is_opening else ())),
         )
 
     @property
@@ -141,6 +144,9 @@ class ExportSummary(msgspec.Struct, frozen=True):
         ]
         if len(missing_products) > MAX_MISSING_PRODUCT_FRACTION * len(earlier.last_sale_dates):
             return f"the latest sales of {len(missing_products)} of {len(earlier.last_sale_dates)} products"
+        missing_count = len(earlier.opening_products - self.opening_products) * bool(self.opening_products)
+        if missing_count > MAX_MISSING_PRODUCT_FRACTION * len(earlier.opening_products):
+            return f"the plan rows of {missing_count} of {len(earlier.opening_products)} products"
         if self.row_count < MIN_ROW_COUNT_RATIO * earlier.row_count:
             return f"{earlier.row_count - self.row_count} of {earlier.row_count} rows with sales"
         if earlier.ends_with_line_break and self.ends_with_line_break is False:

@@ -80,7 +80,14 @@ class LocalData:
         local_catalog = Catalog([*catalog.products, *local_products.values()])
         history, plan = local_catalog.create_history(sales), plan or OrderPlan()
         self.window = OrderWindow(plan, history, local_catalog)
-        self._last_week_units = np.nansum(history.units[-7 // history.period_days :], axis=0)
+        week_start = history.get_dates([history.period_count - 7 // history.period_days])[0].item()
+        last_week = sales.rows.filter(
+            pl.col("date").is_between(week_start, self.window.gap_start, "left"), pl.col("units") > 0
+        )
+        indexes = np.array(list(map(local_catalog.find_index, last_week["product"])), np.int64)
+        self._last_week_units = np.bincount(indexes, last_week["units"], len(local_catalog))[
+            history.product_indexes
+        ].astype(np.float32)
         self.history = history = self.window.mask_stated_closures(history)
         self.products = [local_catalog.products[index] for index in history.product_indexes]
         self._local_capacity = len(local_catalog)

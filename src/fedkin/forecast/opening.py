@@ -99,6 +99,14 @@ def _create_reference_sales(sales: SalesTable, plan: OrderPlan) -> SalesTable:
     """Return the reference day of each listed product, and the plan rows from the opening on."""
     rows = sales.rows.filter(pl.col("in_stock").fill_null(True).any().over("product"))
     stated = pl.DataFrame({"product": [*plan.new_products, *plan.listing_dates]}, {"product": pl.String})
+    is_sale = (pl.col("units") != 0).fill_null(False)
+    planned = {*rows.filter(~is_sale)["product"], *stated["product"]}
+    if len(unplanned := {*rows["product"]} - planned) > len(planned):
+        raise ConfigurationError(
+            f"the sales file has plan rows for {len(planned)} products, and only an unfinished day's sales "
+            f"for {len(unplanned)}. Until a day is complete, --expected-daily-units needs a plan row for "
+            "each product"
+        )
     is_regular = (pl.col("promotion").fill_null(0) == 0) & pl.col("price").is_not_null()
     reference = (
         pl.concat([rows, stated], how="diagonal_relaxed")

@@ -54,9 +54,14 @@ def remove_invalid_rows(
     is_unreadable &= ~match_pattern(all_rows["date_text"], r"(?i)total")
     unreadable_count, all_count = all_rows.select((is_sale & is_unreadable).sum()).item(), all_rows.height
     rows, left_out = remove_rows(all_rows, checks)
-    rows, empty = remove_rows(rows, [("no units", "units_text", units.is_null() & ~is_plan.fill_null(False))])
+    is_expired = units.is_null() & ~is_plan.fill_null(False)
+    # One expired plan row for each product is usual. Many more mean that the units are in another column.
+    plan_count = rows.select(
+        pl.col("product").filter(is_expired, pl.col("price").is_not_null()).n_unique()
+    ).item()
+    rows, empty = remove_rows(rows, [("no units", "units_text", is_expired)])
     left_out += empty
-    row_count = all_count - int(is_subtotal.sum())
+    row_count = all_count - int(is_subtotal.sum()) - plan_count
     if (
         rows.is_empty()
         or rows.height < (1 - MAX_LEFT_OUT_FRACTION) * row_count

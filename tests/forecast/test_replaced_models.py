@@ -1,0 +1,93 @@
+"""The agent after head office has replaced or erased its cloud model."""
+
+import datetime
+import shutil
+
+import numpy as np
+import polars as pl
+import pytest
+
+from fedkin.client.client import Client
+from fedkin.client.credentials import save_credentials
+from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME
+from tests.client.fixtures import create_federation, single_node
+from tests.forecast.test_agent import PRODUCTS, create_sales, extend_catalog, store, write_catalog
+from tests.forecast.test_opening import DAY, NEW_STORE, VOLUME, enroll_new_store, write_plan
+
+__all__ = ["create_federation", "single_node", "store"]
+
+
+def upload_noise(store, name, deviation):
+    """Add noise to the tensor `name` in an upload of the store, and return the noise."""
+    with Client.from_credentials("a.toml", store.directory / "a.state") as client:
+        parameters = client.get_model().parameters
+        noise = np.random.default_rng(0).normal(0, deviation, parameters[name].shape).astype(np.float32)
+        client.sync(parameters | {name: parameters[name] + noise})
+    return noise
+
+
+@pytest.mark.parametrize("sale_day_count", [0, 3])
+def test_store_that_does_not_sync_yet_forecasts_without_its_replaced_model(store, sale_day_count):
+    admin, name, today = store.federation.cluster.admin, store.federation.name, datetime.date.today()
+    store.run_command()
+    round_id = admin.get_phase(name).round_id
+    upload_noise(store, CALENDAR_NAME, 1)
+    enroll_new_store(store, like="a")
+    write_plan(today + DAY)
+    if sale_day_count:
+        create_sales(sale_day_count, last_date=today - DAY).write_csv("plan.csv")
+    store.run_command(*NEW_STORE, *VOLUME)
+    replaced = store.read_forecast()
+    admin.rollback_federation(name, confirm=name, to_round=round_id)
+    store.run_command(*NEW_STORE, *VOLUME)
+    forecast = store.read_forecast()
+    assert any("has replaced the models" in warning for warning in store.read_report()["warnings"])
+    store.run_command(*NEW_STORE, *VOLUME, "--state-directory", "empty")
+    assert forecast.equals(store.read_forecast()) and not forecast.equals(replaced)
+
+
+def test_readmitted_store_uploads_nothing_of_its_erased_model(store):
+    federation, admin = store.federation, store.federation.cluster.admin
+    store.run_command()
+    first_tensor = federation.get_upload(1)[SECOND_HIDDEN_NAME]
+    noise = upload_noise(store, SECOND_HIDDEN_NAME, 0.03)
+
+    def measure_noise_share():
+        tensor = federation.get_upload(federation.get_status().highest_sequence)[SECOND_HIDDEN_NAME]
+        return ((tensor - first_tensor) * noise).sum() / np.square(noise).sum()
+
+    for path in store.directory.glob("a.state/*_model.msgpack"):
+        path.unlink()
+    store.run_command()
+    assert measure_noise_share() > 0.3
+    admin.erase_client(federation.name, "a", confirm="a")
+    save_credentials(admin.rotate_client(federation.name, "a"), store.directory / "a.toml")
+    assert "synced to version" in store.run_command()
+    assert abs(measure_noise_share()) < 0.1
+    assert "previous" not in store.read_report()["holdout_wapes"]
+
+
+def test_store_with_the_previous_catalog_syncs_from_a_copied_model_with_the_next(store):
+    write_catalog([*PRODUCTS, "x"], "first.csv")
+    write_catalog([*PRODUCTS, "x", "y"], "second.csv")
+    for path in ("first.csv", "second.csv"):
+        extend_catalog(store.federation, path)
+    store.run_command("--catalog", "second.csv")
+    enroll_new_store(store, like="a")
+    write_catalog([*PRODUCTS, "x", "z"], "wrong.csv")
+    options = "--credentials", "new.toml", "--catalog"
+    assert "does not begin with the 14 products" in store.run_command(*options, "wrong.csv", exit_code=1)
+    assert "synced to version 2" in store.run_command(*options, "first.csv")
+
+
+def test_damaged_secret_is_taken_from_its_copy_or_prevents_the_upload(store):
+    store.run_command()
+    path, copy_path = store.directory / "a.state" / "secret.msgpack", store.directory / "a.secret"
+    path.write_bytes(b"")
+    assert "synced to version 2" in store.run_command()
+    assert path.read_bytes() == copy_path.read_bytes() != b""
+    path.write_bytes(b"")
+    shutil.copy(path, copy_path)
+    assert "cannot read" in store.run_command("--horizon-days", "7", exit_code=1)
+    assert store.federation.get_status().highest_sequence == 2
+    assert store.read_forecast().select(pl.n_unique("date")).item() == 7
