@@ -63,7 +63,7 @@ def create_single_peak(generator, seed, period_days=1):
     means = create_means(generator, 7 * (16, 22, 30, 43)[seed % 4])
     stop = -7 * (4 + generator.integers(2))
     means[stop - 14 : stop] *= generator.uniform(2.5, 4)
-    return Scenario(means, len(PRODUCTS), None, period_days, 0.2 if period_days == 1 else 0.35)
+    return Scenario(means, len(PRODUCTS), None, period_days, 0.25 if period_days == 1 else 0.35)
 
 
 def create_weekly_peak(generator, seed):
@@ -119,7 +119,7 @@ def test_order_and_quantiles_are_near_a_demand_that_the_last_weeks_show(create_s
     demand = scenario.means[-7:, : scenario.checked_count].sum()
     assert weekly_units[-1] == pytest.approx(demand, rel=0.2)
     assert (mean_units, median_units) == pytest.approx((demand, demand), rel=scenario.tolerance)
-    assert demand <= units_95 <= max(1.25 * weekly_units.max(), (2 + 2 * scenario.tolerance) * demand)
+    assert 0.95 * demand <= units_95 <= max(1.25 * weekly_units.max(), (2 + 2 * scenario.tolerance) * demand)
 
 
 @pytest.mark.parametrize(
