@@ -55,6 +55,9 @@ One scored call used to hand the choice to the trackers and stop the search. Now
 | Two sets of scores, and a tracker needs z > 1 against a private default | Four rows sufficed for a worse tracker (0.82 against 0.25), and with many rows a stale default stayed (1.175 times the best baseline) |
 | Two sets; z > 2 below 50 scored rows, and z >= -1 above (chosen) | All tests pass |
 
+On 101 generated fleets with new rows and at most 40 clients (numbers 20000 to 20014, the same server rule), the error is within 0.5% of the earlier choice's in 88, at best 7% lower and at worst 6% higher.
+For `unique_labels` 71008, which showed the missing fine-tuning, it falls from 0.151 to 0.103.
+
 If the chosen model's loss on all rows is not finite, the stored models, the client's own upload and its last result compete by that loss. Rows that give every model such a loss change nothing.
 
 **Cost.** With new rows, the passes of the search are added to the trackers' 8: at most 48 per call on average, and 8 in the long run. Every call computes one more loss.

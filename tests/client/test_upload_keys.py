@@ -102,6 +102,17 @@ def test_newest_keys_outlast_any_number_of_uploads_without_one(single_node, crea
     assert client.upload(parameters, key=0).sequence == last_sequence + 1
 
 
+def test_refused_upload_evicts_no_key(single_node, create_federation):
+    federation = create_federation(single_node, parameters := {"weights": np.zeros(4, np.float32)})
+    client = federation.create_client(proxies=[proxy := federation.create_proxy()], keep_alive=False)
+    receipts = [client.upload(parameters, key=index) for index in range(MAX_KEYED_UPLOAD_COUNT)]
+    proxy.is_refusing, client.transport.timeout_s = True, 0.1
+    with pytest.raises(FedkinError) as error:
+        client.upload(parameters, key="refused")
+    assert error.value.is_retryable
+    assert federation.create_client().upload(parameters, key=0) == receipts[0]
+
+
 @pytest.mark.parametrize("key", ["", 1.5, True, object()])
 def test_invalid_key_is_refused(federation, key):
     with pytest.raises(FedkinError, match="key must be"):

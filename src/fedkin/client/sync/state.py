@@ -173,7 +173,8 @@ class StateDirectory:
         entry = UploadEntry(sequence, digest, parameter_digest, rounding_seed, None, key_digest, base_version)
         uploads = (*(other for other in self.state.uploads if other != replaces), entry)
         undelivered = [*(other for other in self.list_undelivered_uploads() if other != replaces), entry]
-        keyed = [other for other in uploads if other.key_digest is not None]
+        # `entry` may be refused, so it evicts no key yet.
+        keyed = [other for other in uploads[:-1] if other.key_digest is not None]
         retained = {*undelivered[-MAX_UNDELIVERED_UPLOAD_COUNT:], *keyed[-MAX_KEYED_UPLOAD_COUNT:]}
         uploads = tuple(other for other in uploads if other in retained)
         await self._commit_state(
