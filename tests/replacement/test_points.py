@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from contextlib import suppress
 from unittest.mock import Mock
 
 import numpy as np
@@ -211,3 +212,27 @@ def test_client_that_has_lost_its_state_is_refused_once(cluster, name, tmp_path)
         parameters = fleet.train(client.get_model())
     with Client(fleet.clients[0].credentials, tmp_path / "second") as client:
         client.sync(parameters)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows that the clock was slow")
+def test_time_after_which_a_since_corrected_clock_has_dated_all_uploads(tmp_path):
+    with create_skewed_cluster(skew_path := tmp_path / "skew") as cluster:
+        fleet = Fleet(cluster, "chain", 1)
+        skew_path.write_text("-300")
+        fleet.run_rounds(1)
+        expected, time_s = list(fleet.models), get_separated_time()
+        fleet.run_rounds(1, is_corrupt=True)
+        skew_path.write_text("0")
+        with suppress(ConflictError):
+            fleet.roll_back(to=time_s)
+            assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=ExpiredError, reason="an initial version has no row in the history")
+def test_initial_version_stays_readable_after_a_second_suspension(cluster, name):
+    fleet, versions = Fleet(cluster, name, 1), []
+    for _ in range(2):
+        cluster.admin.suspend_federation(name)
+        cluster.admin.resume_federation(name, confirm=name)
+        versions.append(fleet.clients[0].get_model().version)
+    assert not cluster.admin.get_lineage(name, "store-0", versions[0]).lineage
