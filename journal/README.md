@@ -73,7 +73,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 
 | Entry | Status |
 |---|---|
-| [Rollbacks, first models and partitions](rollback.md) | |
+| [Rollbacks, first models and partitions](rollback.md) | Partly replaced: what a restore refuses by [a statement](bugs/replaced-training-returns-after-a-restore.md) and [logged versions](bugs/restore-forgets-a-later-rollback.md) |
 | [One runner for background jobs](job-runner.md) | |
 | [Extending a federation's model](extensions.md) | |
 | [Named tokens](named-tokens.md) | |

@@ -3,10 +3,12 @@
 import os
 import sys
 import time
+from unittest.mock import Mock
 
 import pytest
 
 from fedkin import ConflictError, InvalidRequestError, ModelReplacedError
+from fedkin.client import transfer
 from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.rollback_log import LoggedRollback
 from fedkin.testing import LocalCluster
@@ -47,6 +49,21 @@ def test_replacement_needs_a_statement_that_covers_later_clients(statement, clus
         assert "--discard-training" in output
         resume_federation(cluster, name, statement)
     assert list_refusals(fleet) == [statement != "--keep-training"] * 3
+
+
+def test_restore_that_replaces_only_an_unfinished_import_needs_no_statement(tmp_path, monkeypatch):
+    with LocalCluster(1) as source, LocalCluster(1) as destination:
+        fleet = Fleet(source, "chain", 1)
+        for file_name in ("first", "second"):
+            fleet.run_rounds(1)
+            transfer.back_up_federation(source.admin, "chain", tmp_path / file_name)
+        source.stop_node(0)
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(destination.admin, "change_phase", Mock(side_effect=InterruptedError))
+            transfer.restore_federation(destination.admin, tmp_path / "first")
+        assert destination.admin.get_phase("chain").phase == "importing"
+        transfer.restore_federation(destination.admin, tmp_path / "second", replaces=True)
+        destination.admin.resume_federation("chain", confirm="chain", take_over=True, trust_credentials=True)
 
 
 @pytest.mark.parametrize("level", [1, 2])

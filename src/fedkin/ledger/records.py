@@ -157,7 +157,7 @@ class FederationRecord(_Record, frozen=True):
     shape_list_bytes: int = 0
     """If set, the earlier shapes of an imported federation follow them."""
     is_replacement: bool = False
-    """Whether its entry deletes a federation of that name."""
+    """Whether its entry deletes a federation of that name. An import that starts again keeps its value."""
 
 
 class ExtensionRecord(_Record, frozen=True):

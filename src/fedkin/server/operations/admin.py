@@ -89,6 +89,7 @@ class AdminService:
         digest = await asyncio.to_thread(compute_digest, payload)
         tensor_list, shape_list = map(msgspec.msgpack.encode, (schema.tensors, earlier_shapes))
         attempt_id = await self.commit_chunks(b"".join([tensor_list, shape_list, payload.data]))
+        old = context.state.federations.get(name)
         record = FederationRecord(
             attempt_id,
             name,
@@ -102,7 +103,7 @@ class AdminService:
             list(branches),
             len(tensor_list),
             len(shape_list),
-            bool(deletions),
+            bool(deletions and old and (old.lifecycle.phase != "importing" or old.lifecycle.is_replacement)),
         )
         deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
