@@ -8,4 +8,6 @@
 
 **Fix.** If the fingerprint does not match, a registered one that covers the whole catalog file takes its place. A cycle without any candidate trains from the initial parameters.
 
+**Incomplete attempt.** The first fix searched only the setting `catalog_fingerprints`, and the tester's script still failed: the catalog with which the federation was created is only in version 0.
+
 **Test.** `test_store_with_the_previous_catalog_syncs_from_a_copied_model_with_the_next`.

@@ -67,7 +67,8 @@ def test_readmitted_store_uploads_nothing_of_its_erased_model(store):
     assert "previous" not in store.read_report()["holdout_wapes"]
 
 
-def test_store_with_the_previous_catalog_syncs_from_a_copied_model_with_the_next(store):
+@pytest.mark.parametrize("catalog_path", ["catalog.csv", "first.csv"])
+def test_store_with_the_previous_catalog_syncs_from_a_copied_model_with_the_next(store, catalog_path):
     write_catalog([*PRODUCTS, "x"], "first.csv")
     write_catalog([*PRODUCTS, "x", "y"], "second.csv")
     for path in ("first.csv", "second.csv"):
@@ -77,7 +78,7 @@ def test_store_with_the_previous_catalog_syncs_from_a_copied_model_with_the_next
     write_catalog([*PRODUCTS, "x", "z"], "wrong.csv")
     options = "--credentials", "new.toml", "--catalog"
     assert "does not begin with the 14 products" in store.run_command(*options, "wrong.csv", exit_code=1)
-    assert "synced to version 2" in store.run_command(*options, "first.csv")
+    assert "synced to version 2" in store.run_command(*options, catalog_path)
 
 
 def test_damaged_secret_is_taken_from_its_copy_or_prevents_the_upload(store):

@@ -374,7 +374,9 @@ class Cycle:
         match_fingerprint = self._catalog_file.match_fingerprint
         if FINGERPRINT_NAME in parameters and not match_fingerprint(parameters[FINGERPRINT_NAME]):
             # A copied model can have a later catalog than this store's, which is registered too.
-            fingerprint = self._find_registered_fingerprint()
+            if (fingerprint := self._find_registered_fingerprint()) is None:
+                initial = self._call_cluster(lambda client: client.get_model(0))
+                fingerprint = initial.cloud_parameters.get(FINGERPRINT_NAME)
             if fingerprint is not None and match_fingerprint(fingerprint) == len(self._catalog_file):
                 parameters = parameters | {FINGERPRINT_NAME: fingerprint}
         self._add_candidate(name, parameters, model.version)
