@@ -1,0 +1,50 @@
+"""Open bugs of the continuous backup and the backfill. A failed set-up raises another error."""
+
+import pytest
+
+from fedkin.client import transfer
+from fedkin.cluster.local.node_process import wait_until
+from fedkin.testing import LocalCluster
+from tests.archive.backup_checks import Fleet, create_cluster, flip_bit
+from tests.archive.clusters import get_cluster_status
+from tests.archive.test_continuous_backup import list_objects
+from tests.archive.test_damaged_restores import has_logged, sync_in_steps
+from tests.transfer.commands import resume_federation, run_command
+from tests.transfer.long_histories import SYNC_COUNT, create_long_history
+from tests.transfer.test_backfill import restore_until_it_serves
+from tests.transfer.test_open_limits import mark_open
+
+
+@mark_open("the destination does not know how many uploads of the backfill are retained")
+def test_storage_usage_includes_a_pending_backfill(tmp_path):
+    with LocalCluster(1, archive=None) as source:
+        clients = create_long_history(source, "chain")
+        transfer.back_up_federation(source.admin, "chain", tmp_path / "file")
+    with LocalCluster(1) as cluster:
+        restore_until_it_serves(cluster, tmp_path / "file")
+        wait_until(lambda: cluster.admin.list_usage()[0].storage_bytes, "the uploads are counted")
+        if (size_bytes := cluster.admin.list_usage()[0].storage_bytes) < len(clients) * SYNC_COUNT * 7 * 4:
+            pytest.fail(f"only {size_bytes} bytes count toward max_storage_bytes")
+
+
+@mark_open("a damaged segment can be neither rewritten nor shown to be without the only copy of a row")
+def test_erasure_reaches_a_kept_backup_that_is_damaged(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        fleet = Fleet.create(cluster)
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
+        sync_in_steps(cluster, fleet, "ab", "c")
+        paths = list_objects(archive, "segment")
+        run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
+        resume_federation(cluster, "chain")
+        wait_until(lambda: has_logged(cluster, "backup_kept"), "the backup is judged")
+        flip_bit(paths[-1])
+        (path,) = (each for each in paths if fleet.create_body("a", 2)[-16:] in each.read_bytes())
+        cluster.admin.erase_client("chain", "a", confirm="a")
+        wait_until(
+            lambda: (
+                not path.exists() or "damaged" in str(get_cluster_status(cluster)["archive"]["backup_errors"])
+            ),
+            "the rewrite has ended",
+        )
+        if path.exists():
+            pytest.fail("the erased upload stays in the kept backup")
