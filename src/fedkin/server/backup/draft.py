@@ -93,8 +93,14 @@ class Draft:
         """No restore works without it, so it has a copy."""
         manifest, definition = self.manifest, replace(definition, base=None)
         manifest.definition_name = await self.write_value("definition", definition)
-        manifest.definition_copy_name = await self.write_value("copy", definition)
+        manifest.definition_copy_name = (
+            await self.write_value("copy", definition) if self._may_add_objects() else None
+        )
         manifest.extension_count = len(definition.earlier_shapes)
+
+    def _may_add_objects(self) -> bool:
+        """A writer of release 0.5.0 would delete a copy or a backlog, which would then count as damage."""
+        return self._context.state.cluster.level >= 2
 
     async def write_value(self, kind: ObjectKind, value: object, nonce_prefix: str = "") -> str:
         data = msgspec.msgpack.encode(value)
@@ -128,6 +134,8 @@ class Draft:
             or runtime.federation.table.upload_count <= manifest.summary.upload_count + limit
         ):
             return False
+        if not self._may_add_objects():
+            return False
         after_id = max(manifest.cursor.upload_id, manifest.backlog_upload_id)
         if (
             len(uploads := await self._catch_up_exporter.list_uploads(self._name, after_id, limit + 1))
@@ -154,7 +162,8 @@ class Draft:
         cursor = replace(manifest.cursor, model_key=manifest.cursor.model_key or FIRST_MODEL_KEY)
         page = await self._exporter.read_page(self._name, cursor)
         self._exporter = self._catch_up_exporter  # Further pages must outpace the changes of the clients.
-        if page.rows.summary.extension_count > manifest.extension_count or not manifest.definition_copy_name:
+        lacks_copy = not manifest.definition_copy_name and self._may_add_objects()
+        if page.rows.summary.extension_count > manifest.extension_count or lacks_copy:
             await self._write_definition(
                 await self._exporter.get_definition(self._name, needs_all_rows=False)
             )

@@ -122,7 +122,7 @@ class ScrubCursor(Struct, frozen=True):
 class Manifest(Struct, kw_only=True):
     """A consistent copy of the federation at `summary.round_id`.
 
-    Release 0.5.0 ignores the fields after `erasure_count`, and its writer deletes their objects.
+    Release 0.5.0 ignores the fields after `erasure_count`, so they list objects only from level 2.
     """
 
     format_version: Literal[1] = 1
