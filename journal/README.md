@@ -63,7 +63,8 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [One export for backup, restore and move](export-and-import.md) | Partly replaced: the change log by [control-archive](control-archive.md), and the order of an import by [serve-first](serve-first.md) |
 | [The control archive](control-archive.md) | |
 | [Resuming from the archive](resume-from-the-archive.md) | |
-| [The continuous backup](continuous-backup.md) | |
+| [The continuous backup](continuous-backup.md) | *Partly replaced* by the next |
+| [Verified backups](verified-backups.md) | |
 | [Serving before the history](serve-first.md) | |
 | [Retention across a move or a restore](retention-across-imports.md) | |
 | [Imports that cannot stop a node, and restores that fail closed](safe-restores.md) | Partly replaced: the change log by [resume-from-the-archive](resume-from-the-archive.md) |
