@@ -10,7 +10,10 @@
 the rest before it begins. A step is valid if its zones are minorities, its remaining running machines are a quorum, and the machines that can return hold enough fragments. It may replace
 machines before a shrink.
 
-**Limits.** It is greedy, and a machine cannot change its index without leaving first. So some shrinks need a spare machine, and the refusal says so.
+**Wrong guess.** The first version never went back on a step. A second reader noted that its test accepted any refusal, and an exhaustive search in the test then found shrinks that it refused
+needlessly: they must replace running machines first. The planner now backtracks, and without zones the tests require it to agree with that search.
+
+**Limits.** A machine cannot change its index without leaving first. So some shrinks need a spare machine, and the refusal says so.
 
 **Cost.** A request that keeps a dead machine can be refused, where it used to wait for that machine.
 

@@ -1,5 +1,6 @@
 """The sequence of resizes that leads to the requested addresses."""
 
+import functools
 import itertools
 import random
 from collections import Counter
@@ -9,6 +10,7 @@ import pytest
 from fedkin.cluster.provision import create_member
 from fedkin.cluster.resize_targets import get_http_address, plan_members
 from fedkin.ledger.placement.configuration import create_configuration
+from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.records import ResizeRecord
 from fedkin.ledger.rules.resize import create_resize
 from fedkin.ledger.state import create_state
@@ -65,6 +67,47 @@ def test_machines_keep_their_index_and_are_replaced_in_turn(current, requested, 
     assert [" ".join(each.host for each in members) for members in results] == expected
 
 
+def has_safe_sequence(current, requested, down_addresses):
+    """Search all sequences, without zones. Each step replaces some dead machines, or one more that runs."""
+    addresses, count = list(map(get_http_address, current)), len(requested)
+    staying = set(map(get_http_address, requested))
+    down_nodes = {node for node, each in enumerate(addresses) if each in down_addresses}
+
+    @functools.cache
+    def search(size, leaving_nodes):
+        if size == count and not leaving_nodes:
+            return True
+        # The requested machines with a removed index become available by the shrink.
+        spare_count = len(leaving_nodes) - len(staying.intersection(addresses[count:size]))
+        dead, running = sorted(leaving_nodes & down_nodes), sorted(leaving_nodes - down_nodes)
+        subsets = (each for k in range(len(dead) + 1) for each in itertools.combinations(dead, k))
+        for next_size, dead_subset, running_count in itertools.product({size, count}, subsets, (0, 1)):
+            replaced = {*dead_subset, *running[:running_count]}
+            if len(replaced) > min(spare_count, min(size, next_size) // 2) or not (
+                replaced or next_size != size
+            ):
+                continue
+            remaining = leaving_nodes - replaced
+            down = {
+                node
+                for node in down_nodes
+                if node < next_size and (node in remaining or node >= count or addresses[node] in staying)
+            }
+            holders = [node for node in range(next_size) if node not in down or addresses[node] in staying]
+            grid = create_configuration([current[0]] * next_size).grid
+            if (
+                len(down) + len(replaced) <= next_size // 2
+                and grid.is_durable(create_node_mask(holders), grid.standard_parity_count)
+                and search(next_size, remaining)
+            ):
+                return True
+        return False
+
+    return search(
+        len(current), frozenset(node for node, each in enumerate(addresses[:count]) if each not in staying)
+    )
+
+
 @pytest.mark.parametrize("seed", range(200))
 def test_any_request_is_reached(seed):
     generator = random.Random(seed)
@@ -72,11 +115,11 @@ def test_any_request_is_reached(seed):
     current = generator.sample(pool, generator.randrange(1, 20, 2))
     requested = generator.sample(pool, generator.randrange(3, 20, 2))
     down_addresses = list(map(get_http_address, generator.sample(current, len(current) // 2)))
-    try:
-        results = list_resizes(current, requested, down_addresses)
-    except ConfigurationError as error:
-        assert "since these are down" in str(error)
-        results = list_resizes(current, requested)
+    if not has_safe_sequence(current, requested, down_addresses):
+        with pytest.raises(ConfigurationError, match="since these are down"):
+            list_resizes(current, requested, down_addresses)
+        down_addresses = []
+    results = list_resizes(current, requested, down_addresses)
     final = (results or [current])[-1]
     assert sorted(map(get_http_address, final)) == sorted(map(get_http_address, requested))
 
@@ -129,6 +172,9 @@ def check_resizes(current, requested, down_nodes):
     try:
         plan_members(current, requested, 1, down_nodes)
     except ConfigurationError:
+        assert current[0].zone or not has_safe_sequence(
+            current, requested, [f"{host}:7400" for host in down_hosts]
+        )
         # Only a shrink, or a request with dead machines, may lack a safe sequence.
         assert len(requested) < len(current) or down_hosts & hosts
         assert down_hosts or current[0].zone

@@ -1,7 +1,8 @@
 """Chooses the members of the next resize towards the addresses that an operator has requested. All pure."""
 
 import itertools
-from collections.abc import Collection, Iterator, Sequence
+from collections import Counter
+from collections.abc import Collection, Hashable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -14,6 +15,8 @@ from fedkin.protocol.messages import MAX_NODE_COUNT
 
 SECOND_ETCD_PORT_OFFSET = 200
 """A node runs two logs during a resize, so its etcd ports alternate between PORT + 2 and PORT + 202."""
+_MAX_FAILED_SET_COUNT = 64
+"""It bounds the search in a large cluster with many zones."""
 
 
 def get_http_address(member: Member) -> str:
@@ -29,33 +32,49 @@ def plan_members(
     Raises `ConfigurationError` unless this and every later resize towards `requested` is valid.
     """
     down_addresses = {get_http_address(current[node]) for node in down_nodes}
-    members = first_members = _plan_step(current, requested, generation, down_addresses)
-    while members:
-        generation += 1
-        down_addresses &= set(map(get_http_address, members))
-        members = _plan_step(members, requested, generation, down_addresses)
-    return first_members and _assign_etcd_ports(current, first_members)
+    members = _plan_step(current, requested, generation, down_addresses, {})
+    return members and _assign_etcd_ports(current, members)
 
 
 def _plan_step(
-    current: Sequence[Member], requested: Sequence[Member], generation: int, down_addresses: set[str]
+    current: Sequence[Member],
+    requested: Sequence[Member],
+    generation: int,
+    down_addresses: set[str],
+    errors: dict[Hashable, ConfigurationError],
 ) -> list[Member] | None:
-    """Prefer the valid step that leaves the fewest dead machines."""
+    """Search depth first, and prefer the steps that leave the fewest dead machines.
+
+    `errors` has the sets from which no sequence was found. Running machines of one zone count as equal.
+    """
     by_address = _resolve_zones(current, requested)
     zones = {address: each.zone for address, each in by_address.items()}
-    if zones == {get_http_address(each): each.zone for each in current}:
+    current_zones = {get_http_address(each): each.zone for each in current}
+    if zones == current_zones:
         return None
+    down_addresses = down_addresses & current_zones.keys()
+    kinds = Counter((zone, address in zones) for address, zone in current_zones.items())
+    if error := errors.get(key := (frozenset(kinds.items()), frozenset(down_addresses))):
+        raise error
     candidates = list(_list_steps(current, by_address, generation, down_addresses))
     candidates.sort(key=lambda each: len(down_addresses & set(map(get_http_address, each)) - zones.keys()))
-    causes = []
     for members in candidates:
-        if not (cause := _find_invalidity(current, members, down_addresses, by_address.keys())):
+        try:
+            if cause := _find_invalidity(current, members, down_addresses, by_address.keys()):
+                raise ConfigurationError(
+                    "no safe sequence of resizes leads to these addresses: after a resize to "
+                    f"{' '.join(map(_format_member, members))}, {cause}. A shrink removes the highest node "
+                    "indexes, so keep the machines with the lowest ones, or replace those by new ones first"
+                )
+            _plan_step(members, requested, generation + 1, down_addresses, errors)
             return members
-        causes.append(f"after a resize to {' '.join(map(_format_member, members))}, {cause}")
-    raise ConfigurationError(
-        f"no safe sequence of resizes leads to these addresses: {causes[0]}. A shrink removes the highest "
-        "node indexes, so keep the machines with the lowest ones, or replace those by new machines first"
-    )
+        except ConfigurationError as step_error:
+            error = error or step_error
+            if len(errors) >= _MAX_FAILED_SET_COUNT:
+                break
+    assert error
+    errors[key] = error
+    raise error
 
 
 def _resolve_zones(current: Sequence[Member], requested: Sequence[Member]) -> dict[str, Member]:
