@@ -128,7 +128,7 @@ def _print_status(status: ClusterStatus) -> None:
             click.echo(f"PURGE FAILING: node {node.index} holds erased or deleted data. See its log.")
     _print_scrub_status(status)
     _print_upgrade_status(status)
-    _print_archive_status(status.archive)
+    _print_archive_status(status.archive, status.has_quorum)
     for name in status.fenced_federations:
         click.echo(f"ROLLED BACK or taken over: the archive has later records of {name} than this cluster.")
     for name in status.rehearsal_federations:
@@ -173,7 +173,7 @@ def _print_upgrade_status(status: ClusterStatus) -> None:
         click.echo(f"Upgrade: in progress. Nodes without the new release: {', '.join(indexes)}.")
 
 
-def _print_archive_status(archive: ArchiveStatus | None) -> None:
+def _print_archive_status(archive: ArchiveStatus | None, has_quorum: bool) -> None:
     if not archive:
         click.echo(
             "Archive: none, so there is no continuous backup, rolled-back disks go unnoticed, and a restore "
@@ -203,7 +203,8 @@ def _print_archive_status(archive: ArchiveStatus | None) -> None:
         )
     if late_names := _list_late_backups(archive):
         click.echo(f"BACKUP BEHIND: {', '.join(late_names)}.")
-    for index, error in sorted(archive.backup_errors.items()):
+    # Without a quorum every backup fails, for the cause that the status has already named.
+    for index, error in sorted(archive.backup_errors.items()) if has_quorum else []:
         click.echo(f"Node {index} is retrying a backup or restore: {error}")
     if archive.incomplete_backups:
         click.echo(
