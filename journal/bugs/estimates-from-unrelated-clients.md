@@ -16,3 +16,21 @@
 | Chance | Elements that carry nothing | [Rounding](rounding-moves-weights-of-new-stores.md) |
 
 **Tests.** `tests/attention/test_independence.py` states the properties on seeded fleets.
+Each of the five has cases that fail on 0.5.0. The tests on converged peers, changed data, idle groups and noisy groups pass there too, and failed for drafts of the fixes or guard against them.
+
+## Cost
+
+Errors against 0.5.0, at seeds that chose nothing.
+
+| Fleets | Change |
+|---|---|
+| 420 generated fleets under `sync`, from number 82000 | -0.3% in the geometric mean. One is over 10% worse (22%), and six are over 10% better |
+| The 11 held-out fleets, seeds 81 and 82 | -0.03% in the mean, from -1.0 to +0.5%. The newcomers of `short-newcomers-deep` lose 3% |
+
+Single fleets say little. Changing `extrapolation` from 1.8 to 1.81 in 0.5.0 multiplies one fleet's error by 2.66, because an isolation begins or ends.
+
+## Open: distinct clients that agree by chance
+
+Twelve independent clients stay averaged in 7 of 200 seeded fleets, at 2 to 3 times their RMSE alone. In some, the first uploads agree by over 2.5 standard deviations, which alike noisy clients do too.
+In the others, isolated clients replace their first upload with a later one that still holds a remainder of their blends. Requiring 4 or 6 times 1 / rate syncs before that left 5 of 200, partly other ones, and was not kept.
+`test_distinct_clients_whose_first_uploads_agree_by_chance_do_as_well_as_alone` is an expected failure.

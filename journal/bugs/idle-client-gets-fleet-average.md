@@ -8,6 +8,8 @@
 
 **Fix.** The distance penalty rises by the ratio of half the peers' rate to the client's own.
 
+**Left.** If all 40 clients of a ring stop training and keep syncing, they still average a little: the RMSE goes from 0.31 to 0.35, and went to 0.46.
+
 **Failed attempt.** Giving the variance and own-noise terms the peers' rate also fixed the case. But a five-day-old store, whose steps are small on purpose, then kept a self weight of 0.62 against a limit of 0.4.
 A higher `min_rate` was not tried: slowly training fleets need the low one to merge.
 

@@ -6,7 +6,9 @@
 
 **Cause.** Sizes are estimated from first uploads, on the premise that those contain no blend. This one was the fleet's converged model.
 
-**Fix.** A first upload stores no direction if it has more of the nearest candidate's blend than one pass at that candidate's rate can learn. It then has [the median size](missing-directions-remove-neighbors.md). This needs no flag, so it also covers parameters that were copied by hand.
+**Fix.** A first upload stores no direction if it is near and has more of the nearest candidate's blend than one pass at that candidate's rate can learn. It then has [the median size](missing-directions-remove-neighbors.md). This needs no flag, so it also covers parameters that were copied by hand.
+
+**Failed attempt.** Without the condition that it is near, late large clients among tiny ones lost their direction too. The consensus then fell below its bound, and one generated fleet had 1.55 times its earlier error (`test_large_client_that_joins_small_ones_keeps_its_direction`).
 
 **Limits.** A large client that brings a trained model to a slowly training fleet gets the median size too, unless its size is stated. A direction that 0.5.0 has stored for such a client stays, and stating any size replaces the estimates.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The noise level was the median noise of the 36 nearest candidates, however distant. The majority's was 300 times lower, so each peer looked 300 noise levels away.
 
-**Fix.** `attention/noise.py` takes the median over the candidates within 4 times the nearest squared distance. Uploads without training are left out, since idle clients have no noise and did the same to the active members of their own group.
+**Fix.** `attention/noise.py` takes the median over the candidates within 4 times the nearest squared distance. Uploads without training are left out, since idle clients have no noise. With them in the nearer median, the active members of their group lost each other.
 
 **What the fix broke on the way.** Three other parts had relied on the fleet-wide level.
 

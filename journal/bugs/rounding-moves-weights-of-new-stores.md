@@ -21,6 +21,9 @@ So the filter removed near stores by chance, and the one-sided blend moved the s
 | The other fixes of the weights, without this one | 0.76 | 0.62 | 0.043 |
 | With this one | 0.80 | 0.65 | 0.020 |
 
+After the fix, the weakest chain has 0.678 with a deviation of 0.016 over 30 seeds of the rounding, and at least 0.64. Four combinations of BLAS kernel and of XLA's and Numba's target, from AVX to AVX-512, gave 0.65 to 0.71.
+The weights still depend on rounding, as any rule with thresholds does.
+
 **Wrong guess.** I expected the extrapolation to overshoot and oscillate. Without it the share is higher, but it depends on the rounding just as much.
 
 **Failed attempt.** Taking the chance from the spread of the removed candidates' cosines gave 0.80, 0.65 and 0.012, and also covers dense updates of low rank. But several real groups have such a spread too: pairs with conflicting labels had an error rate of 0.135 instead of 0.120.

@@ -144,6 +144,13 @@ def test_new_group_ends_no_isolation(seed, row_count):
     assert fleet.sum_peer_weights(weights)[-5:, distinct_count:].mean() > 0.5
 
 
+@pytest.mark.xfail(strict=True, reason="first uploads that agree by chance count as a consensus for good")
+def test_distinct_clients_whose_first_uploads_agree_by_chance_do_as_well_as_alone():
+    fleet = MemberFleet(create_groups(12, 1, 400), 45, learning_rate=0.02)
+    fleet.run_passes(100)
+    assert (fleet.compute_errors() / fleet.compute_errors(is_local=True)).mean() < 1.3
+
+
 @seeds
 @pytest.mark.parametrize("has_new_rows", [False, True])
 def test_noisy_group_does_not_keep_distinct_clients_averaged(seed, has_new_rows):
@@ -188,6 +195,14 @@ def test_client_that_starts_from_a_cloud_model_does_not_count_as_large(seed):
     fleet.run_passes(60)
     fleet.models[-1] = fleet.models[0]
     assert fleet.run_passes(70)[-20:, :-1, -1].mean() < 1.5 / (size + 1)
+
+
+@seeds
+def test_large_client_that_joins_small_ones_keeps_its_direction(seed):
+    fleet = MemberFleet([*create_groups(1, 8, 10), Member(0, 2000, first_pass=6)], seed, learning_rate=0.1)
+    fleet.learning_rates[-1] = 0.6
+    fleet.run_passes(16)
+    assert fleet.driver.attention.table.arrays.rows["trajectory"]["direction"][8].any()
 
 
 def test_inputs_without_a_direction_keep_their_weight():

@@ -69,10 +69,13 @@ def remove_other_group(
         member_score += _measure_agreement(direction, total - direction) / member_count
     for client_index in isolated[:isolated_count]:
         if client_index != query.client_index:
-            score_sum += _measure_agreement(rows[client_index]["sketch"], total)
+            # One that has found its peers decides nothing for the rest.
+            score_sum += min(_measure_agreement(rows[client_index]["sketch"], total), constants.min_consensus)
             score_count += 1
-    margin = max(member_score / 2, constants.rejoining_consensus / math.sqrt(score_count))
-    return isolated[:isolated_count] if score_sum / score_count < member_score - margin else clients
+    score, chance = score_sum / score_count, constants.rejoining_consensus / math.sqrt(score_count)
+    return (
+        isolated[:isolated_count] if score < min(chance, member_score / 2, member_score - chance) else clients
+    )
 
 
 @compile_kernel

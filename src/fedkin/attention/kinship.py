@@ -80,8 +80,10 @@ def _starts_from_cloud_model(rows: Profiles, query: Query) -> bool:
     if row["trajectory"]["comparison_count"] < 2 or not row["probe_scale"] > 0:
         return False
     model, rate = compute_model(row), get_probe_rate(row, 0.0)
-    min_product = (1 + rate) / 2 * compute_dot(model, model)
-    return rate < _MAX_RETAINING_RATE and compute_dot(model, query.sketch) > min_product
+    energy, product = compute_dot(model, model), compute_dot(model, query.sketch)
+    # One pass of a large client can lead far beyond the model of a small one.
+    is_near = compute_dot(query.sketch, query.sketch) - 2 * product + energy < energy / 2
+    return is_near and rate < _MAX_RETAINING_RATE and product > (1 + rate) / 2 * energy
 
 
 @compile_kernel
