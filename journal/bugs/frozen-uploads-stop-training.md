@@ -18,7 +18,7 @@ It also removes a candidate that is over 4 of its updates behind and heads for t
 - Measuring a converged candidate's deviation with its own horizon only. The client's horizon drifts up when its steps vanish, and one group of three lost its useful uploads.
 - Removing candidates from 2 updates behind. Pairs with conflicting labels then had an error rate of 0.160 instead of 0.130.
 
-**Open.** If the slow clients have hardly trained at all, each new upload of theirs pulls the frequent client back for 8 syncs. Its mean error is 1.0 to 2.9 times that alone, and was 1.7 to 6.7 times.
+**Open.** If the slow clients have hardly trained at all, each new upload of theirs pulls the frequent client back for 8 syncs. Its mean error is 1.0 to 3.1 times that alone, and was 1.7 to 6.7 times.
 `test_client_that_syncs_far_more_often_than_untrained_peers_does_as_well_as_alone` is an expected failure.
 
 **Test.** The three tests on frozen uploads, and `test_client_that_syncs_far_more_often_than_its_peers_does_as_well_as_alone`, in `tests/attention/test_independence.py`.
