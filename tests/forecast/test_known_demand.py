@@ -139,3 +139,11 @@ def test_december_peak_is_not_expected_on_the_same_days_of_january(day_count):
     scenario = Scenario(means, len(PRODUCTS))
     order, _ = compute_order(scenario, np.random.default_rng(0), datetime.date(2025, 1, 12))
     assert order[0] == pytest.approx(means[-7:].sum(), rel=0.2)
+
+
+def test_median_after_the_peak_of_a_young_store_is_not_above_the_mean():
+    means = np.full((67, len(PRODUCTS)), 20.0)
+    means[-40:-25] *= 3
+    scenario = Scenario(means, len(PRODUCTS))
+    (mean_units, median_units, _), _ = compute_order(scenario, np.random.default_rng(0))
+    assert median_units < 1.05 * mean_units

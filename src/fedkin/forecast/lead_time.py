@@ -65,14 +65,14 @@ def forecast_lead_time_demand(
     # Only the bounded mean comes from other stores, so its bound holds for the quantiles too.
     parameters, table = prepare_forecast(recreate_initial_parameters(parameters), table)
     examples = table.create_forecast_examples(period_count)
-    noise = examples.get_feature("noise")[: len(means)]
+    levels, noise = examples.levels[: len(means)], examples.get_feature("noise")[: len(means)]
     deviations = _estimate_deviations(
         forecast, noise, np.where(is_returning, _RETURNING_LEVEL_DEVIATION, _LEVEL_DEVIATION)
     )
-    past_means, errors, weights = _collect_errors(parameters, table, period_count)
+    past_levels, errors, weights = _collect_errors(parameters, table, period_count)
     group_count = min(max(len(errors) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
-    boundaries = np.quantile(past_means, np.arange(1, group_count) / group_count) if len(errors) else []
-    past_groups = np.searchsorted(boundaries, past_means)
+    boundaries = np.quantile(past_levels, np.arange(1, group_count) / group_count) if len(errors) else []
+    past_groups = np.searchsorted(boundaries, past_levels)
     prior_weights = np.full(len(_PRIOR_ERRORS), _PRIOR_ERROR_COUNT / len(_PRIOR_ERRORS))
     group_quantiles = [
         np.quantile(
@@ -83,7 +83,7 @@ def forecast_lead_time_demand(
         )
         for group in range(group_count)
     ]
-    standard_errors = np.array(group_quantiles)[np.searchsorted(boundaries, means)].T
+    standard_errors = np.array(group_quantiles)[np.searchsorted(boundaries, levels)].T
     # A new product's level is also uncertain, by a log-normal factor. The two errors share the quantile.
     level_deviations = np.minimum(examples.level_deviations, shared_examples.level_deviations)[: len(means)]
     level_deviations *= ~is_returning
@@ -106,7 +106,10 @@ def _estimate_deviations(
 
 
 def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: int) -> Floats:
-    """Return the forecast totals, their standardized errors and their weights at earlier origins."""
+    """Return the product's level, the standardized error and the weight of each forecast at earlier origins.
+
+    Levels are the current ones, since groups by past forecasts would separate the dates around a peak.
+    """
     history, priors = table.history, table.reader.priors
     assert priors is not None
     current = table.create_forecast_examples(period_count).select_rows(np.arange(table.reader.product_count))
@@ -137,5 +140,7 @@ def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: i
         is_used = (
             (means > 0) & (is_new == 0) & ~table.reader.zero_runs.get_current_runs(origin).is_out_of_stock
         )
-        parts.append(np.array([means, errors, np.full(len(means), weight * decay)], np.float32)[:, is_used])
+        parts.append(
+            np.array([current.levels, errors, np.full(len(means), weight * decay)], np.float32)[:, is_used]
+        )
     return np.hstack(parts)
