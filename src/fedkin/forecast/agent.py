@@ -36,7 +36,7 @@ from fedkin.forecast.pooling.tables import RELATIVE_LEVELS_NAME, select_tables
 from fedkin.forecast.sales import SalesTable
 from fedkin.forecast.sharing import DEFAULT_SHARED_FRACTION, StoreSecret
 from fedkin.protocol.errors import ConfigurationError, FedkinError, ModelReplacedError
-from fedkin.protocol.schema import Bytes, Parameters, compute_digest
+from fedkin.protocol.schema import Bytes, Parameters
 from fedkin.protocol.shapes import fill_parameters
 
 T = TypeVar("T")
@@ -100,9 +100,6 @@ class Cycle:
         self._settings = settings
         self._adopted_path = settings.state_directory / "adopted_model.msgpack"
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
-        self._token_digest = (
-            compute_digest(client.credentials.token.encode()) if isinstance(client, Client) else ""
-        )
         self._plan = dataclasses.replace(
             settings.plan, today=sales.get_business_date(datetime.datetime.now())
         )
@@ -160,7 +157,7 @@ class Cycle:
                     return self._keep_model("blended", model)
             except ModelReplacedError:
                 model = self._call_cluster(Client.get_model)
-            self._discard_models(model.version, "a rollback")
+            self._discard_models(model.version, "a rollback" if model.rollback_version else "head office")
             self._keep_model("cloud", model)
             self._train_model()
             if "trained" in self.candidates and self._has_secret:
@@ -175,7 +172,7 @@ class Cycle:
             sequence = (
                 status.highest_sequence if status.restored_sequence is None else status.restored_sequence
             )
-        self._has_forgotten_uploads = sequence > 0 and load_model(self._cloud_path) is None
+        self._has_forgotten_uploads = sequence > 0 and "cloud" not in self.candidates
         if model.replacement or not model.lineage:  # It has no input that this store has trained since.
             self._discard_models((model.replacement or model).version, "head office")
         self._keep_model("cloud", model)
@@ -339,8 +336,7 @@ class Cycle:
 
     def _load_candidate(self, name: str, path: Path) -> None:
         model = load_model(path)
-        # After a change of the token, the cloud model may have been erased.
-        if model is None or (name == "cloud" and model.token_digest != self._token_digest):
+        if model is None:
             return
         if FINGERPRINT_NAME in model.parameters:
             # A store that returns to an earlier catalog keeps the products that it has shared since.
@@ -363,10 +359,7 @@ class Cycle:
         candidate = self.candidates[name]
         parameters = candidate.parameters | self._fingerprint
         with self._report_errors("not saved"):
-            save_model(
-                path,
-                SavedModel(parameters, candidate.cloud_version, self._catalog.products, self._token_digest),
-            )
+            save_model(path, SavedModel(parameters, candidate.cloud_version, self._catalog.products))
 
     def _keep_model(self, name: str, model: Model) -> None:
         """Add the cluster's answer as the candidate `name` and keep it for the next cycle."""

@@ -31,8 +31,6 @@ class SavedModel:
     cloud_version: int | None
     """The cloud model that it descends from. None if the store has never reached the cluster."""
     products: list[str]
-    token_digest: str = ""
-    """Of the token that the cycle used. An erasure always ends that token."""
 
 
 class _Version(msgspec.Struct):
@@ -45,7 +43,6 @@ class _SavedModelFile(msgspec.Struct):
     body: bytes
     digest: str
     format_version: Literal[1] = 1
-    token_digest: str = ""
 
 
 class _SecretFile(msgspec.Struct):
@@ -148,9 +145,7 @@ def _load_secret(path: Path) -> _SecretFile | None:
 def save_model(path: Path, model: SavedModel) -> None:
     schema = Schema.from_parameters(model.parameters)
     body = schema.header + schema.pack(model.parameters).tobytes()
-    content = _SavedModelFile(
-        model.cloud_version, model.products, body, compute_digest(body), 1, model.token_digest
-    )
+    content = _SavedModelFile(model.cloud_version, model.products, body, compute_digest(body))
     save_file(path, content)
 
 
@@ -173,8 +168,7 @@ def load_model(path: Path) -> SavedModel | None:
         content = msgspec.msgpack.decode(data, type=_SavedModelFile)
         if compute_digest(content.body) != content.digest:
             raise ValueError("the digest does not match")
-        parameters = load_parameters(content.body)
-        return SavedModel(parameters, content.cloud_version, content.products, content.token_digest)
+        return SavedModel(load_parameters(content.body), content.cloud_version, content.products)
     except FileNotFoundError:
         return None
     except (OSError, ValueError, msgspec.DecodeError, InvalidUploadError) as error:
