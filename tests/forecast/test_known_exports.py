@@ -143,3 +143,22 @@ def test_saved_choice_of_a_store_never_leaves_out_its_later_rows(
         assert read_total(path, options) == north[:5].sum() + north[6:11].sum()
     else:
         check_refusal(path, "it is unknown whether the rows under", options)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeated lines of one receipt are summed")
+@pytest.mark.parametrize(("header", "copy_cell"), [("payment method", "Card"), ("line id", "x3")])
+def test_line_that_is_exported_twice_within_its_receipt_counts_once(tmp_path, header, copy_cell):
+    lines = [
+        f"{DATES[index // 5]},P{index % 5},2,R{index // 2},{f'x{index}' if header == 'line id' else 'Cash'}"
+        for index in range(20)
+    ]
+    lines.insert(4, f"{DATES[0]},P3,2,R1,{copy_cell}")
+    (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},receipt,{header}", *lines, ""]))
+    assert inspect_file(path).exit_code == 1 or read_total(path) == 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a row before a page break")
+def test_row_that_the_newer_report_of_its_day_lacks_is_replaced(tmp_path):
+    units = draw_units(np.random.default_rng(0))
+    lines = [*format_rows(units, [0]), HEADER, *format_rows(units, [0], range(1, PRODUCT_COUNT))]
+    check_total(write_lines(tmp_path / "sales.csv", lines), units[0, 1:].sum(), "--overlap replace-reports")

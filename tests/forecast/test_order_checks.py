@@ -43,6 +43,12 @@ def test_expired_plan_rows_may_outnumber_the_first_sales(load_store):
     assert get_orders(load_store(rows, "date,product,units,price"))["a"]["last_week_units"] == 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expired plan row lists no product")
+def test_planned_product_stays_in_the_order_until_its_first_sale(load_store):
+    rows = [(add_days(-1), code, "", 2.5) for code in "abc"] + [(add_days(-1), code, 1, 2.5) for code in "ab"]
+    assert "c" in get_orders(load_store(rows, "date,product,units,price"))
+
+
 def test_second_of_two_moderate_bulk_sales_counts_as_demand(load_store):
     """The demand is 140 if both were bulk sales, and 360 if a caterer now buys on two days of each week."""
     rows = create_rows(map(add_days, range(-120, 0)), 20) + [(add_days(day), "a", 110) for day in (-3, -2)]
