@@ -8,6 +8,6 @@
 
 **Fix.** An upload whose base version, or else version floor, is an erased version above 0 gets `model_replaced`, and the status reports the erasure's version as `rollback_version`. So the agent, `fit` and the adapters reload. The coordinator checks it, since a node that accepts the new token has applied the erasure. Raising `min_base_version` in the rule was tried first. It needed a level, and also refused training from version 0, which holds nothing of the client.
 
-**Cost.** A restore that repeats an erasure, or that finds an erased client without a model, refuses that client's later training once.
+**Cost.** It caused [a bug of its own](restore-refuses-readmitted-client.md), of which one case is open.
 
 **Test.** `test_readmitted_client_cannot_upload_its_erased_model_again`.

@@ -9,7 +9,7 @@ from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.replacement.fleet import Fleet
 from tests.replacement.test_repetition import restore_backup
-from tests.transfer.commands import restart_nodes, run_command
+from tests.transfer.commands import restart_nodes, resume_federation, run_command, suspend_federation
 
 LEVEL_1_NODE_SCRIPT = """
 import pathlib, sys
@@ -79,3 +79,42 @@ def test_readmitted_client_cannot_upload_its_erased_model_again(cluster, name, t
         with pytest.raises(ModelReplacedError, match="erasure"):
             client.sync(fleet.train(fleet.models[0]))
         assert client.sync(fleet.train(client.get_model())).lineage
+
+
+def mark_unarchived_version():
+    reason = "the archive lacks the version of an erasure"
+    return pytest.mark.xfail(strict=True, raises=(ModelReplacedError, pytest.fail.Exception), reason=reason)
+
+
+@pytest.mark.parametrize(
+    "trigger", ["suspension", "restore", pytest.param("repeated_erasure", marks=mark_unarchived_version())]
+)
+def test_training_from_after_a_readmission_survives(cluster, name, tmp_path, trigger):
+    fleet, path = Fleet(cluster, name, 1), tmp_path / "backup"
+    fleet.run_rounds(2)
+    run_command(cluster, "federation", "backup", name, path)
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    with Client(cluster.admin.rotate_client(name, "store-0"), tmp_path / "state") as client:
+        model = client.get_model()
+        if trigger == "suspension":
+            suspend_federation(cluster, name)
+        else:
+            if trigger == "restore":
+                run_command(cluster, "federation", "backup", name, path := tmp_path / "later-backup")
+            model = client.sync(fleet.train(model))
+            run_command(cluster, "federation", "restore", path, "--replace")
+        resume_federation(cluster, name)
+        assert client.sync(fleet.train(model)).lineage
+
+
+@mark_unarchived_version()
+def test_erased_training_stays_refused_after_a_restore_from_before_the_first_upload(cluster, name, tmp_path):
+    fleet, path = Fleet(cluster, name, 1), tmp_path / "backup"
+    run_command(cluster, "federation", "backup", name, path)
+    fleet.run_rounds(2)
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    credentials = cluster.admin.rotate_client(name, "store-0")
+    run_command(cluster, "federation", "restore", path, "--replace")
+    resume_federation(cluster, name)
+    with Client(credentials, fleet.clients[0].directory.path) as client, pytest.raises(ModelReplacedError):
+        client.sync(fleet.train(fleet.models[0]))

@@ -252,6 +252,8 @@ def raise_counters(
         else:
             is_enrolled_later = mark.is_enrolled_later if mark else is_enrollment
             client.restore_mark = RestoreMark(sequence, version, floor, is_enrolled_later=is_enrolled_later)
+        if state.cluster.level >= 2:  # `base_version` may stand for it, and rises below.
+            client.erasure_base_version = client.first_unerased_version
         changes.clients[table.federation, client.index] = client
     versions = np.maximum(floor, versions + 1)
     rows["base_version"][~has_model] = versions[~has_model]
