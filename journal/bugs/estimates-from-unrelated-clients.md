@@ -28,6 +28,7 @@ Errors against 0.5.0, at seeds that chose nothing.
 | The 11 held-out fleets, seeds 81 and 82 | -0.03% in the mean, from -1.0 to +0.5%. The newcomers of `short-newcomers-deep` lose 3% |
 | The 210 documented fleets, over the best baseline: median, 90th percentile, worst | `sync` from 1.055, 1.80, 3.45 to 1.053, 1.83, 3.58. `fit` from 1.014, 1.17, 3.19 to 1.012, 1.18, 3.34 |
 | 20 stores with 84 days of sales, one seed | Rossmann +0.5%, orange juice +0.3%, Favorita 0.0% |
+| Rossmann, 30 stores, 14 rounds, one seed of `evaluate --gains` | New stores from 7.06 to 6.96%, their first holidays from 10.88 to 9.76%, mature stores from 4.82 to 4.89% |
 
 Choosing an upload's weights takes about 137 µs instead of 118 (`round_speed 12000`, rounds of 8, two runs each on a busy machine).
 
