@@ -13,6 +13,7 @@ from tests.dashboard.pages import (
     get_tile,
     open_dashboard,
     send_sync,
+    submit_text,
 )
 from tests.http.raw_client import RawClient, create_body, create_parameters
 
@@ -132,3 +133,15 @@ def test_dashboard_names_the_zones_and_those_that_cannot_be_lost(page):
         expect(page.locator("#alerts")).not_to_contain_text("loss of zone")
         cluster.kill_node(2)
         expect(page.locator("#alerts")).to_contain_text("The loss of zone east or west would stop uploads")
+
+
+def test_node_that_cannot_check_a_named_token_is_shown_without_a_quorum(page):
+    with LocalCluster(3, node_settings={"max_stale_read_s": 5}) as cluster:
+        token, _ = cluster.admin.create_token("helpdesk", "viewer")
+        page.goto(cluster.endpoints[0])
+        submit_text(page, "#token", token)
+        expect(get_tile(page, FAILURES_LABEL)).to_have_text("1")
+        for index in (1, 2):
+            cluster.kill_node(index)
+        expect(page.locator("#alerts")).to_contain_text(re.compile("no quorum.*refuses uploads.*admin token"))
+        page.goto("about:blank")

@@ -11,6 +11,7 @@ import time
 from collections.abc import Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fedkin.attention.signals import Signals, compute_signals
 from fedkin.ledger import lookups
@@ -62,7 +63,7 @@ class NeighborShare(Struct, frozen=True):
 class NeighborSummary(Struct, frozen=True):
     """The means are over `sample_count` evenly spaced ones of the period's `version_count` versions.
 
-    `inputs` has the client itself, and then the 100 heaviest of its `neighbor_count` neighbors.
+    `inputs` has the client itself if it is an input, and the 100 heaviest of its `neighbor_count` neighbors.
     Erased uploads count only in `erased_weight`.
     """
 
@@ -93,11 +94,14 @@ class HistoryReader:
         for model in reversed(await self._list_models(max_version, limit)):
             if description := await self._describe_model(model):
                 info, time_s, shapes = description
-                signals = compute_signals(info.lineage, previous_lineage)
+                lineage = info.lineage
+                if lineage[0].client_id != info.client_id:  # It is a copy of another client's model.
+                    lineage = [replace(lineage[0], client_id=info.client_id, weight=0.0), *lineage]
+                signals = compute_signals(lineage, previous_lineage)
                 summaries.append(
                     ModelSummary(info, signals, get_age_s(time_s), time_s, bool(previous_lineage), shapes)
                 )
-                previous_lineage = info.lineage
+                previous_lineage = lineage
         return summaries[::-1]
 
     async def find_last_version(self, before_s: float) -> int:
@@ -136,10 +140,10 @@ class HistoryReader:
         client_ids = sorted(weights, key=lambda client_id: (client_id != own_id, -sum(weights[client_id])))
         inputs = [
             NeighborShare(client_id, sum(weights[client_id]) / count, len(weights[client_id]) / count)
-            for client_id in client_ids[: 1 + MAX_LISTED_NEIGHBOR_COUNT]
+            for client_id in client_ids[: (own_id in weights) + MAX_LISTED_NEIGHBOR_COUNT]
         ]
         return NeighborSummary(
-            version_count, count, len(client_ids[1:]), inputs, erased_weight / max(count, 1)
+            version_count, count, len(weights.keys() - {own_id}), inputs, erased_weight / max(count, 1)
         )
 
     async def _sample_models(self, after_version: int, max_version: int) -> tuple[int, list[Model]]:

@@ -186,9 +186,16 @@ def _read_columns(clients: Sequence[Client]) -> _Columns:
         state_indexes.astype(np.int8),
         times_s,
         np.array([client.version for client in clients], np.int64),
-        *_summarize_weights([client.model.blend.weights if client.model else b"" for client in clients]),
+        *_summarize_weights(list(map(_get_encoded_weights, clients))),
         conditions["revoked"] & np.isnan(times_s) & is_ever_erased,
     )
+
+
+def _get_encoded_weights(client: Client) -> bytes:
+    """The first is the self weight, which is 0 in a copy of another client's model."""
+    if not (model := client.model):
+        return b""
+    return model.blend.weights if client.upload else bytes(8) + model.blend.weights
 
 
 def _summarize_weights(encoded_weights: list[bytes]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

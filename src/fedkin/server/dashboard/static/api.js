@@ -32,7 +32,7 @@ export async function fetchJson(path, signal, timeoutS = REQUEST_TIMEOUT_S) {
   if (!response.headers.get("content-type")?.includes("json")) throw new Error(`No node has answered: a proxy has returned HTTP status ${response.status}.`);
   const body = JSON.parse(await response.text(), parseValue);
   signal.throwIfAborted();
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw Object.assign(new Error(body.message), { status: response.status });
   return body;
 }
 

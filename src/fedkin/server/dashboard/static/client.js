@@ -27,19 +27,23 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
 
   const selectModel = createPoller(inputs.element, 5, signal, ({ client, models }) => {
     const [newest] = models.map(hideUnknownTurnover);
-    const { version } = getRoute();
-    const selected = !version || String(newest?.model.version) === version ? newest : null;
+    const { version, query } = getRoute();
+    const isLatest = version ? version === String(client.version) : !(query.max_version || query.until);
+    // The history omits a version that a rollback has reset to the initial parameters.
+    const isInitial = isLatest && client.version > 0 && client.self_weight === null && !client.is_erased;
+    const selected = !isInitial && (!version || String(newest?.model.version) === version) ? newest : null;
     const lineage = selected?.model.lineage ?? [];
-    replaceContent(status, createBadge(client.is_erased ? "erased" : client.state), createNote(describeSelection(client, selected, version)));
+    replaceContent(status, createBadge(client.is_erased ? "erased" : client.state), createNote(describeSelection(client, selected, version, isInitial)));
     inputsNote.textContent = selected ? `Version ${selected.model.version}, ${formatCount(lineage.length, "upload")}` : "No model";
+    if (isInitial) inputsNote.textContent = `Version ${client.version}, 0 uploads. It has the initial parameters`;
     for (const { name, format, note, tile } of signalViews) tile.update(format(selected?.signals[name]), note);
     if (selected?.model.replacement) inputsNote.textContent += `. ${describeReplacement(selected.model)}`;
-    const rows = [...lineage.slice(0, 1), ...lineage.slice(1).sort((left, right) => right.weight - left.weight)];
+    const rows = lineage.toSorted((left, right) => (right.client_id === clientId) - (left.client_id === clientId) || right.weight - left.weight);
     renderWeights(inputs.body, rows, "weight", [["Weight"], ["Sequence", "optional"], ["Round", "optional"]], (entry) => [
       formatNumber(entry.sequence),
       formatNumber(entry.round_id),
     ]);
-    map.setLineage(lineage);
+    map.setLineage(lineage, clientId);
   });
   return {
     showRoute(route) {
@@ -58,9 +62,10 @@ function getPageQuery({ query }) {
   return { max_version: query.max_version, end_s: parseDate(query.until, 1) };
 }
 
-function describeSelection(client, selected, version) {
+function describeSelection(client, selected, version, isInitial) {
   if (client.is_erased) return "Its uploads and models were erased";
   const lastUpload = `last upload ${formatAge(client.upload_age_s)}`;
+  if (isInitial) return `Version ${client.version}, the latest · ${lastUpload}`;
   if (!selected) return `${version ? `Version ${version} is not retained` : "No retained version"} · ${lastUpload}`;
   if (selected.model.version === client.version) return `Version ${client.version}, the latest · ${lastUpload}`;
   return `Version ${selected.model.version} of ${formatTime(selected.uploaded_at_s)} · the latest is ${client.version} · ${lastUpload}`;
@@ -86,15 +91,14 @@ function renderSignalCharts(signalViews, models) {
   }
 }
 
-/** The first of `entries` is the client's own. */
 function renderWeights(container, entries, weightField, columns, getOtherCells) {
-  const { federation } = getRoute();
+  const { federation, clientId } = getRoute();
   const maxWeight = Math.max(...entries.map((entry) => entry[weightField]));
-  const rows = entries.map((entry, index) => {
+  const rows = entries.map((entry) => {
     const bar = createElement("span", "");
     bar.style.width = `${(100 * entry[weightField]) / maxWeight}%`;
     return [
-      index === 0 ? createElement("span", "wrap", `${entry.client_id} (own)`) : createLink(entry.client_id, { federation, clientId: entry.client_id }),
+      entry.client_id === clientId ? createElement("span", "wrap", `${entry.client_id} (own)`) : createLink(entry.client_id, { federation, clientId: entry.client_id }),
       createElement("span", "", createElement("span", "bar", bar), createElement("span", "weight", formatPercent(entry[weightField]))),
       ...getOtherCells(entry),
     ];
@@ -117,7 +121,8 @@ function createNeighborsCard(getPath, signal) {
   card.body.after(summary);
   const selectPath = createPoller(card.element, 15, signal, ({ version_count, sample_count, neighbor_count, inputs, erased_weight }) => {
     const sample = sample_count < version_count ? `a sample of ${formatNumber(sample_count)} of ` : "";
-    const listed = inputs.length <= neighbor_count ? ` The heaviest ${inputs.length - 1} are listed.` : "";
+    const listedCount = inputs.filter((entry) => entry.client_id !== getRoute().clientId).length;
+    const listed = listedCount < neighbor_count ? ` The heaviest ${listedCount} are listed.` : "";
     const erased = erased_weight ? ` Erased clients had ${formatPercent(erased_weight)} of the weight.` : "";
     summary.textContent = version_count
       ? `${formatCount(neighbor_count, "neighbor")} in ${sample}${formatCount(version_count, "version")}.${listed}${erased}`
@@ -145,7 +150,7 @@ function createVersionsCard(getPath, signal, showModels) {
 
   function renderVersions() {
     const route = getRoute();
-    const selectedVersion = route.version || String(history.models[0]?.model.version);
+    const selectedVersion = route.version || String(newest.disabled ? history.client?.version : history.models[0]?.model.version);
     older.disabled = !history.has_older_models;
     const rows = history.models.map(({ model, signals, uploaded_at_s, shapes }) => {
       const link = createLink(`Version ${model.version}`, { ...route, version: model.version });

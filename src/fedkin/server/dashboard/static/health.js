@@ -43,12 +43,20 @@ export async function watchHealth(signal, listener) {
     try {
       const overview = await fetchJson("/v1/cluster/overview", signal, TIMEOUT_S);
       health = { overview, receivedAt: Date.now(), isCurrent: true, hasFailed: false };
-    } catch {
-      health = { ...health, isCurrent: false, hasFailed: true };
+    } catch (error) {
+      health = { ...health, isCurrent: false, hasFailed: true, refusal: await describeRefusal(error, signal) };
     }
     if (!signal.aborted) listener(health);
     await waitForNextPoll(INTERVAL_S);
   }
+}
+
+/** Returns null unless a node has answered. One without a quorum cannot check a named token. */
+async function describeRefusal(error, signal) {
+  if (!error.status) return null;
+  const probe = await fetch("/servingz", { signal: AbortSignal.any([signal, AbortSignal.timeout(1000 * TIMEOUT_S)]) }).catch(() => null);
+  if (probe?.status === 503) return "has no quorum or is catching up. It refuses uploads, and shows its status only to the admin token.";
+  return `refuses the request for its status: ${error.message}.`;
 }
 
 export function createAlerts(health, federationName) {
@@ -133,11 +141,11 @@ function describeArchive({ errors, backup_errors, backup_lags_s, is_start_waitin
   return alerts;
 }
 
-function createConnectionAlert({ overview, receivedAt }) {
-  const alert = createElement("p", "bad", `The node at ${location.host} does not answer, so the cluster's state is unknown.`);
+function createConnectionAlert({ overview, receivedAt, refusal }) {
+  const alert = createElement("p", "bad", `The node at ${location.host} ${refusal ?? "does not answer, so the cluster's state is unknown."}`);
   if (!overview) return alert;
   alert.append(` This page is out of date since ${formatTime(receivedAt / 1000)}.`);
-  const others = overview.status.nodes.filter(({ index }) => index !== overview.node_index);
+  const others = overview.status.nodes.filter(({ index, state }) => index !== overview.node_index && !(refusal && state === "unreachable"));
   if (others.length) alert.append(" Try");
   for (const { index, endpoint } of others) {
     alert.append(" ", Object.assign(createElement("a", "", `node ${index}`), { href: `${endpoint}/${location.hash}` }));

@@ -42,6 +42,7 @@ export class FleetMap {
   #fleet = null;
   #points = [];
   #lineage = [];
+  #clientId = null;
   #query = null;
   #frameId = null;
   #saveTimer = null;
@@ -93,7 +94,8 @@ export class FleetMap {
     this.#requestDraw();
   }
 
-  setLineage(lineage) {
+  setLineage(lineage, clientId) {
+    this.#clientId = clientId;
     this.#lineage = lineage;
     this.#requestDraw();
   }
@@ -164,7 +166,8 @@ export class FleetMap {
   #drawLineage(context) {
     if (!this.#lineage.length || !this.#fleet) return "";
     const pointsById = new Map(this.#points.map((point) => [point.client.client_id, point]));
-    const [own, ...neighbors] = this.#lineage.map(({ client_id, weight }) => ({ point: pointsById.get(client_id), weight }));
+    const own = { point: pointsById.get(this.#clientId) };
+    const neighbors = this.#lineage.filter(({ client_id }) => client_id !== this.#clientId).map(({ client_id, weight }) => ({ point: pointsById.get(client_id), weight }));
     context.strokeStyle = "#93b4f5";
     for (const { point, weight } of neighbors.filter(({ point }) => point)) {
       if (own.point) {
