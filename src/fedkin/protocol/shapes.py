@@ -152,14 +152,18 @@ class Shapes:
 
     def get_initial_payload(self, index: int) -> Bytes:
         """In the layout of the declared tensors, under every encoding."""
-        if index not in self._initial_payloads:
-            newest = Schema(self.descriptions[-1].tensors).unpack(self._initial_payloads[self.newest_index])
-            declared = Schema(self.descriptions[index].tensors)
-            payload = np.empty(declared.size_bytes, np.uint8)
-            for name, array in declared.unpack(payload).items():
-                array.reshape(-1)[:] = newest[name].reshape(-1)[: array.size]
-            self._initial_payloads.setdefault(index, payload)
-        return self._initial_payloads[index]
+        return self._initial_payloads.setdefault(index, self.create_initial_payload(index))
+
+    def create_initial_payload(self, index: int) -> Bytes:
+        """As `get_initial_payload`, but a new copy is not cached."""
+        if index in self._initial_payloads:
+            return self._initial_payloads[index]
+        newest = Schema(self.descriptions[-1].tensors).unpack(self._initial_payloads[self.newest_index])
+        declared = Schema(self.descriptions[index].tensors)
+        payload = np.empty(declared.size_bytes, np.uint8)
+        for name, array in declared.unpack(payload).items():
+            array.reshape(-1)[:] = newest[name].reshape(-1)[: array.size]
+        return payload
 
     def get_initial_parameters(self, index: int) -> Parameters:
         """Return views, which the caller must not change."""

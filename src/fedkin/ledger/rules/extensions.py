@@ -25,7 +25,7 @@ def apply_extension(state: LedgerState, changes: Changes, record: ExtensionRecor
         return Verdict.ATTEMPT_EXPIRED
     old, tensors = federation.definition, msgspec.msgpack.decode(tensor_list, type=list[TensorSpec])
     shapes = [*old.earlier_shapes, Shape(old.tensors, old.initial_digest, len(federation.clients))]
-    check_definition(tensors, payload, federation.settings, shapes)
+    check_definition(tensors, payload, federation.settings, shapes, is_extension=True)
     position = state.cluster.position if old.extension_position is None else old.extension_position
     federation.definition = FederationDefinition(
         old.name, tensors, record.initial_digest, payload, shapes, position

@@ -96,8 +96,13 @@ def check_definition(
     payload: Buffer,
     settings: FederationSettings,
     earlier_shapes: Sequence[Shape] = (),
+    *,
+    is_extension: bool = False,
 ) -> Shapes:
-    """Return the schemas of the federation's payloads."""
+    """Return the schemas of the federation's payloads.
+
+    With `is_extension`, the last of `earlier_shapes` is known to have the initial values of those before it.
+    """
     validate_settings(settings)
     if len(earlier_shapes) >= MAX_SHAPE_COUNT:
         raise InvalidRequestError(f"a federation can be extended at most {MAX_SHAPE_COUNT - 1} times")
@@ -108,8 +113,9 @@ def check_definition(
     for earlier, later in itertools.pairwise(schemas):
         check_extension(earlier, later)
     shapes = Shapes(settings.encoding, [*earlier_shapes, Shape(tensors, compute_digest(payload))], payload)
-    for index, (schema, shape) in enumerate(zip(schemas, shapes.descriptions, strict=True)):
-        initial = shapes.get_initial_payload(index)
+    for index in range(shapes.newest_index - 1 if is_extension else 0, len(schemas)):
+        schema, shape = schemas[index], shapes.descriptions[index]
+        initial = shapes.create_initial_payload(index)
         if Schema.from_parameters(schema.unpack(initial)).tensors != schema.tensors:
             raise ValueError("two tensors have the same name")
         if index < shapes.newest_index and compute_digest(initial) != shape.initial_digest:

@@ -50,5 +50,5 @@ def _create_initial_payload(
     """Return `payload` with the federation's initial values wherever it has some, and its digest."""
     check_extension(earlier := Schema(definition.tensors), schema)
     payload = schema.pack(fill_parameters(earlier.unpack(definition.initial_payload), schema.unpack(payload)))
-    check_definition(schema.tensors, payload, settings, definition.list_shapes())
+    check_definition(schema.tensors, payload, settings, definition.list_shapes(), is_extension=True)
     return payload, compute_digest(payload)

@@ -10,6 +10,7 @@ from fedkin.compiled.memory import Integers
 from fedkin.ledger.placement.keys import KEY_BYTES, get_attempt_ids
 from fedkin.ledger.records import ATTEMPT_ID_DTYPE, SHAPE_INDEX_OFFSET
 from fedkin.ledger.state import Federation
+from fedkin.protocol.schema import Schema
 from fedkin.protocol.shapes import Shapes
 from fedkin.storage.key_table import Keys
 
@@ -44,6 +45,9 @@ class FederationShapes(Shapes):
     def get_sketcher(self, index: int) -> Sketcher:
         if sketcher := self._sketchers.get(index):
             return sketcher
-        earlier = [(self.get_schema(each).declared, self.get_initial_payload(each)) for each in range(index)]
+        earlier = [
+            (Schema(self.descriptions[each].tensors), self.create_initial_payload(each))
+            for each in range(index)
+        ]
         arguments = self.get_schema(index), self.get_initial_payload(index), self._statistic_patterns, earlier
         return self._sketchers.setdefault(index, Sketcher(*arguments))
