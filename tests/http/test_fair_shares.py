@@ -69,7 +69,7 @@ def test_slow_bodies_of_one_federation_leave_capacity_for_others(clock, size_byt
     large, small = admission.register_request("large", 1), admission.register_request("small", 1)
     large_bodies = admit_until_refused(admission, large, "upload", size_bytes, lambda: None)
     small_bodies = admit_until_refused(admission, small, "upload", size_bytes, lambda: None)
-    assert (len(large_bodies), len(small_bodies)) == (57, 7)
+    assert (len(large_bodies), len(small_bodies)) == (56, 8)
     clock.now += 1.0
     for _ in range(10):
         for federation in (large, small):
@@ -131,3 +131,12 @@ async def test_node_declines_only_the_handshakes_of_the_federation_above_its_sha
         assert RawClient.enroll(cluster, "small").send("GET").status == 200
         with pytest.raises(OverloadedError):
             await ConnectionPool().acquire(endpoint)
+
+
+@pytest.mark.usefixtures("clock")
+@pytest.mark.parametrize("size_mib", [60, 240])
+def test_large_reads_leave_the_reserve_to_another_federation(size_mib):
+    admission = Admission(1024 * MIB, 1000.0, 8192)
+    large, small = admission.register_request("large", 1), admission.register_request("small", 1)
+    assert admit_until_refused(admission, large, "read", size_mib * MIB)
+    assert admit_until_refused(admission, small, "read", size_mib * MIB)

@@ -13,6 +13,7 @@ from fedkin.server.operations.usage import MAX_SERIES_COUNT
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters, read_metrics
+from tests.server.test_slow_blends import create_patched_command
 
 SIZE = 24_997
 UPLOAD_BYTES = 100_000
@@ -149,3 +150,19 @@ def test_metrics_name_a_bounded_number_of_federations_and_the_report_names_all()
         assert sum(key[0] == "fedkin_federation_recent_uploads" for key in metrics) == MAX_SERIES_COUNT
         assert metrics["fedkin_federation_recent_uploads", names[-1]] == 1
         assert [each["name"] for each in json.loads(run_command(cluster, "usage", "--json"))] == names
+
+
+def test_node_that_has_not_counted_the_expired_uploads_does_not_report_the_storage_limit():
+    statements = """
+import asyncio
+from fedkin.server.state.storage_usage import StorageUsage
+StorageUsage._follow_expiries = lambda self: asyncio.Event().wait()
+"""
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        cluster.create_federation("limited", create_parameters(size=SIZE), upload_retention_s=1)
+        client = RawClient.enroll(cluster, "limited")
+        for sequence in range(1, 5):
+            assert send_sync(client, sequence).status == 200
+        wait_until(lambda: client.send("GET", "/uploads/3").status == 410, "three uploads have expired")
+        cluster.admin.update_settings("limited", {"max_storage_bytes": 4 * UPLOAD_BYTES})
+        send_sync(client, 5).assert_error(503, "upload_refused", "has not counted")

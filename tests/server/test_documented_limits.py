@@ -78,10 +78,7 @@ def test_upload_beyond_the_memory_of_a_full_queue_is_applied_unless_its_client_r
         )
 
 
-@pytest.mark.parametrize(
-    "is_behind_proxy",
-    [False, pytest.param(True, marks=mark_open("the node ignores that a proxy may repeat it"))],
-)
+@pytest.mark.parametrize("is_behind_proxy", [False, True])
 def test_lagging_node_without_a_quorum_refuses_only_what_cannot_have_been_applied(is_behind_proxy):
     """Node 2 has missed upload 1. A refusal is true of a direct attempt, but not of a proxy's repetition."""
     headers = {"Prefer": "failover"} | ({"X-Forwarded-For": "192.0.2.1"} if is_behind_proxy else {})

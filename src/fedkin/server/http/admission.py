@@ -275,8 +275,10 @@ class Admission:
         """Return whether `amount` fits. No body is aborted for a federation that holds more for its share."""
         if not (amount and resource.total) or resource.total + amount <= MAX_CONTENDED_USAGE * limit:
             return True
+        # A federation's only request may exceed its share, or a large one would never be admitted.
+        added_amount = amount if resource.get_amount(federation) else 0
         is_above_share = self._is_contended() and resource.exceeds_share(
-            federation, 0, MAX_CONTENDED_USAGE * limit
+            federation, added_amount, MAX_CONTENDED_USAGE * limit
         )
         if is_above_share:
             limit = min(limit, resource.total)

@@ -23,6 +23,7 @@ from fedkin.protocol.errors import (
     OverloadedError,
     PermissionDeniedError,
     RateLimitedError,
+    UnavailableError,
     UploadRefusedError,
 )
 from fedkin.protocol.messages import ErrorBody
@@ -71,6 +72,7 @@ MAX_RETRY_AFTER_S = 30
 """A client that ignores `RETRY_DELAY_HEADER` may end its retries after 150 s."""
 QUEUE_DELAY_SMOOTHING_COUNT = 3
 MONITORING_CONNECTION_COUNT = 64
+_PROXY_HEADERS = ("forwarded", "via", "x-forwarded-for")
 
 _logger = structlog.get_logger()
 
@@ -277,11 +279,26 @@ class Application:
                 client_id=request.parameters.get("client_id", "")[:40],
                 message=str(error) if error.is_retryable else None,
             )
-        response = _create_error_response(error, self._choose_retry_after_s(request, error))
+        retry_after_s = self._choose_retry_after_s(request, error)
+        if isinstance(error, UnavailableError) and self._may_be_repeated_upload(request):
+            error = OutcomeUnknownError(
+                f"a proxy may have sent the upload to another node too, and this one has refused it: {error}"
+            )
+        response = _create_error_response(error, retry_after_s)
         if not self._config.public_endpoint:
             # Shows a client that no proxy, which may have sent the request elsewhere too, is in between.
             response.headers.append(("fedkin-node", self._config.get_endpoint(self._config.node_index)))
         return response
+
+    def _may_be_repeated_upload(self, request: Request) -> bool:
+        """With `Expect: 100-continue`, the client knows whether a refusal has preceded its body."""
+        headers = request.headers
+        return (
+            request.method == "PUT"
+            and "sequence" in request.parameters
+            and "100-continue" not in headers.get("expect", "").lower()
+            and (bool(self._config.public_endpoint) or any(name in headers for name in _PROXY_HEADERS))
+        )
 
     def _choose_retry_after_s(self, request: Request, error: FedkinError) -> float:
         """Also sets `retry_delay_s` of a refusal by a queue that is moving."""

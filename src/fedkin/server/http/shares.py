@@ -33,6 +33,9 @@ class SharedResource:
         if amount := self._amounts.pop(federation, 0) + amount:
             self._amounts[federation] = amount
 
+    def get_amount(self, federation: FederationLoad) -> int:
+        return self._amounts.get(federation, 0)
+
     def get_amount_per_share(self, federation: FederationLoad, added_amount: int = 0) -> float:
         return (self._amounts.get(federation, 0) + added_amount) / federation.share
 

@@ -148,6 +148,7 @@ class SyncService:
         if min_version > client.version and not contains_sequence(client.used_sequences, sequence):
             await self._check_min_version(caller, min_version, arrived_at)
             runtime, client = get_client(self._context, caller)
+        is_counted = self._storage.get_storage_bytes(runtime) is not None
         if not contains_sequence(client.used_sequences, sequence):
             max_ordinal = self._storage.get_max_ordinal(runtime)
             fields = runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
@@ -172,6 +173,10 @@ class SyncService:
             raise OutcomeUnknownError(f"the retry could not be confirmed: {error}") from error
         if receipt := await self._find_receipt(caller, sequence, digest):
             return receipt, None
+        if verdict is Verdict.STORAGE_LIMIT and not is_counted:
+            raise UploadRefusedError(
+                f"node {self._context.config.node_index} has not counted the federation's expired uploads yet"
+            )
         error_type = StorageLimitError if verdict is Verdict.STORAGE_LIMIT else UploadRefusedError
         raise error_type(f"the ledger rejected the upload: {verdict.value}")
 
