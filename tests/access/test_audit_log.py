@@ -17,6 +17,7 @@ from fedkin.testing import LocalCluster
 from tests.access.test_roles import list_operations, send_request
 from tests.archive import clusters
 from tests.http.raw_client import RawClient, create_parameters, read_response
+from tests.ledger.records import LedgerDriver
 from tests.transfer.commands import run_command, suspend_federation
 
 
@@ -228,3 +229,16 @@ def test_body_that_the_entry_cannot_describe_is_not_applied():
         response = sender.send("POST", "/v1/federations/chain/logged-changes", body)
         response.assert_error(400, "invalid_request", "out of range")
         assert all(each.token_hash for each in cluster.admin.list_clients("chain"))
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_refusals_of_one_federation_displace_no_others_from_level_2(monkeypatch, level):
+    monkeypatch.setattr(audit_log, "MAX_REFUSAL_BYTES", 20_000)
+    driver = LedgerDriver(1)
+    driver.cluster.level = level
+    for entry_id, federation in enumerate([None, "other", *["tenant"] * 1000], 1000):
+        fields = {"actor": "x", "address": "", "node_index": 0, "operation": "x", "federation": federation}
+        driver.apply(AuditRecord(AuditEntry(entry_id=entry_id, time_s=0.0, kind="refusal", **fields), 0, ""))
+    rows = driver.machine.state.audit_log.rows
+    assert entry_id in rows and (1000 in rows) == (1001 in rows) == (level == 2)
+    assert 19_000 < sum(len(each.content) for each in rows.values()) <= 20_000

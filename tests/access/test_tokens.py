@@ -9,13 +9,17 @@ from fedkin import AuthenticationError, ConflictError, InvalidRequestError, NotF
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.cluster.local.node_process import wait_until
+from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
 from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT
+from fedkin.ledger.tokens import Token
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.tokens import TOKEN_ID_LENGTH
 from fedkin.testing import LocalCluster
 from tests.archive import clusters
 from tests.http.raw_client import RawClient, create_parameters
-from tests.transfer.commands import copy_data_directory, run_command
+from tests.ledger.records import LedgerDriver
+from tests.transfer.commands import copy_data_directory, run_command, suspend_federation
 
 
 def get_status(cluster, token, node_index=0, path="/v1/federations"):
@@ -268,3 +272,99 @@ def test_two_federations_of_one_name_share_no_token_and_no_audit_entry(tmp_path)
             assert b"later-tenant" in body and b"earlier-" not in body, path
         cluster.admin.delete_federation("chain", confirm="chain")
         assert get_status(cluster, earlier_token, path="/v1/audit-log") == 401
+
+
+def create_with_token(cluster, creator, name, **options):
+    with AdminClient(cluster.endpoints, creator) as admin:
+        return admin.create_token(name, "owner", **options)
+
+
+def test_token_ends_with_the_expiry_or_revocation_of_its_creator():
+    with LocalCluster(1) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        creator, creator_info = cluster.admin.create_token("alice", "owner", lifetime_s=3600)
+        child, child_info = create_with_token(cluster, creator, "job", lifetime_s=None)
+        grandchild, _ = create_with_token(cluster, child, "step", federation="chain")
+        assert child_info.expires_at_s == creator_info.expires_at_s
+        namesake, _ = cluster.admin.create_token("alice", "owner", federation="chain")
+        unrelated, _ = create_with_token(cluster, namesake, "report", federation="chain")
+        clusters.kill_nodes(cluster)
+        clusters.start_nodes(cluster)
+        cluster.admin.revoke_token("alice")
+        assert [get_status(cluster, each) for each in (creator, child, grandchild)] == [401] * 3
+        assert [get_status(cluster, each) for each in (namesake, unrelated)] == [200] * 2
+
+
+def test_start_from_old_disks_revokes_the_tokens_that_a_revoked_one_has_created(tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive") as cluster:
+        clusters.create_federation(cluster)
+        child, _ = create_with_token(cluster, cluster.admin.create_token("alice", "owner")[0], "job")
+        clusters.kill_nodes(cluster)
+        clusters.snapshot_disks(cluster, tmp_path / "disks")
+        clusters.start_nodes(cluster)
+        cluster.admin.revoke_token("alice")
+        clusters.roll_back_disks(cluster, tmp_path / "disks")
+        clusters.start_nodes(cluster)
+        wait_until(lambda: get_status(cluster, child) != 503, "the archive is checked")
+        assert get_status(cluster, child) == 401
+
+
+@pytest.mark.parametrize("level", [1, 2])
+def test_ledger_revokes_descendants_from_level_2_also_if_they_are_older(level):
+    driver = LedgerDriver(1)
+
+    def create_token(letter, name, created_by, creator_id=""):
+        token = Token(64 * letter, name, "owner", None, "", created_by, 1, None, creator_id=creator_id)
+        return driver.apply(TokenRecord(token)).verdict
+
+    driver.cluster.level = 1
+    create_token("a", "alice", "admin")
+    create_token("b", "earlier-job", "alice")
+    driver.apply(TokenRevocationRecord(64 * "a"))
+    create_token("c", "alice", "admin")
+    create_token("d", "job", "alice")
+    driver.cluster.level = level
+    driver.apply(TokenRevocationRecord(64 * "c"))
+    assert [each.is_revoked for each in driver.cluster.tokens.values()] == [True, False, True, level == 2]
+    late_verdict = create_token("e", "late", "alice", TOKEN_ID_LENGTH * "c")
+    assert late_verdict is (Verdict.UNKNOWN_TARGET if level == 2 else Verdict.APPLIED)
+
+
+def test_owner_of_a_namesake_sees_no_earlier_entry_and_can_use_the_earlier_token_names(tmp_path):
+    with LocalCluster(1) as cluster, LocalCluster(1) as other_cluster:
+        for each in (cluster, other_cluster):
+            clusters.create_federation(each)
+
+        def list_operations(token):
+            with AdminClient(cluster.endpoints, token) as owner:
+                return {each.operation for each in owner.iterate_audit_log()}
+
+        earlier_token, _ = cluster.admin.create_token("alice", "owner", federation="chain")
+        assert "create_federation" in list_operations(earlier_token)
+        transfer.back_up_federation(other_cluster.admin, "chain", tmp_path / "backup")
+        cluster.admin.delete_federation("chain", confirm="chain")
+        transfer.restore_federation(cluster.admin, tmp_path / "backup")
+        token, _ = cluster.admin.create_token("bob", "owner", federation="chain")
+        assert not {"create_federation", "delete_federation"} & list_operations(token)
+        assert create_with_token(cluster, token, "alice", federation="chain")[1].state == "valid"
+
+
+def test_federation_token_learns_neither_other_phases_nor_the_location_of_the_archive(tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive") as cluster:
+        clusters.create_federation(cluster)
+        cluster.create_federation("other", create_parameters(size=4))
+        suspend_federation(cluster, "other")
+        token, _ = cluster.admin.create_token("alice", "owner", federation="chain")
+        _, info = cluster.admin.create_token("bob", "viewer", federation="chain")
+        for name in ("missing", "other"):
+            assert get_status(cluster, token, path=f"/v1/federations/{name}/clients/x/token") == 401
+        with clusters.unmount_archive(cluster):
+            wait_until(lambda: cluster.admin.get_cluster_status().archive.errors, "the archive fails")
+            for method, path in [
+                ("DELETE", "/v1/federations/chain/clients/a/credential"),
+                ("GET", "/v1/federations/chain/pending-changes"),
+                ("DELETE", f"/v1/tokens/{info.token_id}"),
+            ]:
+                response = RawClient(cluster, token).send(method, path)
+                assert response.json["archive_state"] == "pending"
+                assert str(tmp_path).encode() not in response.body

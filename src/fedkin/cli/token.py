@@ -36,7 +36,7 @@ def command() -> None:
     show_default=True,
     metavar="DURATION",
     callback=parse_lifetime,
-    help="Lifetime, such as 12h, or 'never'.",
+    help="Lifetime, such as 12h, or 'never'. It ends at the latest with that of the creating token.",
 )
 @click.option(
     "--output", type=FILE_PATH, help="Write a new admin file with the token, instead of printing it."
@@ -107,6 +107,9 @@ def list_tokens(admin: AdminClient, as_json: bool) -> None:
 @click.option("--federation", metavar="NAME", help="The token's federation, if several have such a token.")
 @pass_admin_client
 def revoke_token(admin: AdminClient, name: str, federation: str | None) -> None:
-    """Revoke a token. Exits with 0 only once that is archived, and no node accepts the token."""
+    """Revoke a token, and all that were created with it.
+
+    Exits with 0 only once that is archived, and no node accepts them.
+    """
     admin.revoke_token(name, federation=federation)
-    click.echo(f"Revoked {name}")
+    click.echo(f"Revoked {name}, and any token that was created with it")

@@ -11,7 +11,6 @@ from fedkin.protocol.audit_log import AuditEntry
 MAX_LOG_BYTES = 24 * 2**20
 MAX_REFUSAL_BYTES = 2**20
 """Refusals have their own limit, so they never displace another entry."""
-_REFUSAL_GROUP = ("refusal", "")
 
 
 class AuditRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -39,7 +38,8 @@ class AuditLog:
 
     A group is the changes or the downloads of one token name, and the cluster's tokens count as one
     federation. So no token can displace the entries of one that has fewer, and no owner of a federation
-    can displace those of a smaller federation by creating many names.
+    can displace those of a smaller federation by creating many names. The refusals have one group for each
+    federation, of which the largest loses its oldest entry.
     """
 
     def __init__(self, rows: Iterable[AuditRow] = ()) -> None:
@@ -47,25 +47,33 @@ class AuditLog:
         self._groups: dict[tuple[str, str], _Group] = {}
         self._federation_bytes = Counter[str]()
         """Of the groups by the federation of their tokens, without the refusals."""
+        self._refusal_bytes = Counter[str]()
+        """By the federation of the refused token."""
         for row in rows:
             self._store_row(row)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, AuditLog) and self.rows == other.rows
 
-    def add_entry(self, entry: AuditEntry, revision: int, scope: str) -> list[int]:
+    def add_entry(
+        self, entry: AuditEntry, revision: int, scope: str, *, groups_refusals: bool = True
+    ) -> list[int]:
         """Add or update `entry`, and return the ids of the changed and the removed rows.
 
         `scope` is the token's federation, which is empty for the cluster, `/`, and the token's name.
+        Without `groups_refusals`, as before level 2, all refusals count as the cluster's.
         """
-        group = _REFUSAL_GROUP if entry.kind == "refusal" else (entry.kind, scope)
         previous = self.rows.get(entry.entry_id)
+        if entry.kind == "refusal":
+            scope = previous.group[1] if previous else (entry.federation or "") if groups_refusals else ""
+        group = entry.kind, scope
         if previous and (previous.revision >= revision or previous.group != group):
             return []
         self._store_row(AuditRow(entry.entry_id, revision, group, msgspec.msgpack.encode(entry)))
         changed_ids = [entry.entry_id]
-        while self._get_refusal_bytes() > MAX_REFUSAL_BYTES:
-            changed_ids.append(self._remove_oldest(_REFUSAL_GROUP))
+        while self._refusal_bytes.total() > MAX_REFUSAL_BYTES:
+            _, federation = max((size_bytes, name) for name, size_bytes in self._refusal_bytes.items())
+            changed_ids.append(self._remove_oldest(("refusal", federation)))
         return changed_ids + self._remove_excess()
 
     def list_rows(self, after_id: int, limit: int) -> list[AuditRow]:
@@ -90,28 +98,29 @@ class AuditLog:
                 heapq.heappush(heap, (-group.size_bytes, group.entry_ids[0], key))
         return removed_ids
 
-    def _add_bytes(self, group: _Group, size_bytes: int) -> None:
+    def _add_bytes(self, key: tuple[str, str], size_bytes: int) -> None:
+        group = self._groups[key]
         group.size_bytes += size_bytes
-        if group.federation is not None:
-            self._federation_bytes[group.federation] += size_bytes
-            if not self._federation_bytes[group.federation]:
-                del self._federation_bytes[group.federation]
-
-    def _get_refusal_bytes(self) -> int:
-        return group.size_bytes if (group := self._groups.get(_REFUSAL_GROUP)) else 0
+        if group.federation is None:
+            totals, federation = self._refusal_bytes, key[1]
+        else:
+            totals, federation = self._federation_bytes, group.federation
+        totals[federation] += size_bytes
+        if not totals[federation]:
+            del totals[federation]
 
     def _store_row(self, row: AuditRow) -> None:
-        federation = None if row.group == _REFUSAL_GROUP else row.group[1].rpartition("/")[0]
+        federation = None if row.group[0] == "refusal" else row.group[1].rpartition("/")[0]
         group, previous = self._groups.setdefault(row.group, _Group(federation)), self.rows.get(row.entry_id)
         if not previous:
             heapq.heappush(group.entry_ids, row.entry_id)
-        self._add_bytes(group, len(row.content) - (len(previous.content) if previous else 0))
+        self._add_bytes(row.group, len(row.content) - (len(previous.content) if previous else 0))
         self.rows[row.entry_id] = row
 
     def _remove_oldest(self, key: tuple[str, str]) -> int:
         group = self._groups[key]
         row = self.rows.pop(heapq.heappop(group.entry_ids))
-        self._add_bytes(group, -len(row.content))
+        self._add_bytes(key, -len(row.content))
         if not group.entry_ids:
             del self._groups[key]
         return row.entry_id

@@ -216,7 +216,9 @@ class StateMachine:
             case RenewalRecord():
                 return Outcome(renewals.apply_renewal(state, changes, record))
             case AuditRecord():
-                changed_ids = state.audit_log.add_entry(record.entry, record.revision, record.scope)
+                changed_ids = state.audit_log.add_entry(
+                    record.entry, record.revision, record.scope, groups_refusals=state.cluster.level >= 2
+                )
                 changes.audit_entry_ids.update(changed_ids)
                 return Outcome(Verdict.APPLIED if changed_ids else Verdict.DUPLICATE)
             case TokenRecord():

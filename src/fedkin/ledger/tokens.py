@@ -20,6 +20,8 @@ class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The cluster's `restore_count` when the token was last known to have no revocation."""
     archive_id: str = ""
     """The archive that has the token's revocation, or that must get a future one."""
+    creator_id: str = ""
+    """The `token_id` of `created_by`. Empty for the admin token, and before level 2."""
 
     @property
     def token_id(self) -> str:

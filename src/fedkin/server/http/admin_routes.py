@@ -33,7 +33,7 @@ from fedkin.server.operations.extensions import extend_federation
 from fedkin.server.operations.finalization import finalize_upgrade
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_time_ms
-from fedkin.server.state.visibility import filter_cluster_status
+from fedkin.server.state.visibility import filter_archive_error, filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.transfer.take_over import TakeOverService
 
@@ -81,7 +81,7 @@ class AdminRoutes:
         body = await request.receive_body(None, get_max_initial_body_bytes(settings.encoding))
         federation = await self._node.admin.create_federation(name, body, settings)
         _logger.info("federation_created", federation=name)
-        return await self._finish_change(name, federation, invalidates_tokens=False)
+        return await self._finish_change(request, name, federation, invalidates_tokens=False)
 
     @route("GET", FEDERATION_PATH, "viewer", FederationInfo)
     async def get_federation(self, request: Request) -> Response:
@@ -134,7 +134,7 @@ class AdminRoutes:
         time_ms = await self._take_over.check_removal(name, get_credential_time(request), is_deletion=True)
         await self._node.admin.delete_federation(name, _get_change_precondition(request), time_ms)
         _logger.info("federation_deleted", federation=name)
-        return await self._finish_change(name)
+        return await self._finish_change(request, name)
 
     @route(
         "PATCH",
@@ -170,7 +170,7 @@ class AdminRoutes:
             name, apply_changes, _get_change_precondition(request)
         )
         _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
-        return await self._finish_change(name, federation, invalidates_tokens=False)
+        return await self._finish_change(request, name, federation, invalidates_tokens=False)
 
     @route(
         "POST",
@@ -200,7 +200,9 @@ class AdminRoutes:
             client_count=len(client_ids),
             first_client_id=client_ids[0],
         )
-        return await self._finish_change(name, invalidates_tokens=update.replace, should_wait=should_wait)
+        return await self._finish_change(
+            request, name, invalidates_tokens=update.replace, should_wait=should_wait
+        )
 
     @route(
         "GET",
@@ -267,7 +269,7 @@ class AdminRoutes:
         should_wait = _should_wait(request)
         await self._node.credentials.revoke_client(federation, client_id, _get_change_precondition(request))
         _logger.info("client_revoked", federation=federation, client_id=client_id)
-        return await self._finish_change(federation, should_wait=should_wait)
+        return await self._finish_change(request, federation, should_wait=should_wait)
 
     @route(
         "DELETE",
@@ -290,7 +292,7 @@ class AdminRoutes:
             federation, client_id, _get_change_precondition(request)
         )
         _logger.info("client_erased", federation=federation, client_id=client_id)
-        return await self._finish_change(federation, dependent_ids, should_wait=should_wait)
+        return await self._finish_change(request, federation, dependent_ids, should_wait=should_wait)
 
     @route("GET", FEDERATION_PATH + "/pending-changes", "viewer", PendingChanges)
     async def get_pending_changes(self, request: Request) -> Response:
@@ -300,16 +302,22 @@ class AdminRoutes:
         if name not in self._node.context.state.cluster.deleted_federations:
             self._node.context.registry.get_runtime(name)
         return create_json_response(
-            await self._wait_for_changes(name, self._node.stale_reads.find_stale_reads)
+            await self._wait_for_changes(request, name, self._node.stale_reads.find_stale_reads)
         )
 
     async def _finish_change(
-        self, name: str, result: object = None, *, invalidates_tokens: bool = True, should_wait: bool = True
+        self,
+        request: Request,
+        name: str,
+        result: object = None,
+        *,
+        invalidates_tokens: bool = True,
+        should_wait: bool = True,
     ) -> Response:
         """Return `result`, with status 202 while a restore or a stale read could miss the change."""
         if should_wait:
             notify_nodes = self._node.stale_reads.notify_nodes if invalidates_tokens else _find_no_stale_reads
-            pending = await self._wait_for_changes(name, notify_nodes)
+            pending = await self._wait_for_changes(request, name, notify_nodes)
         else:
             pending = PendingChanges(await self._node.archive.wait_until_archived(name, 0), "", None, False)
         if pending.is_complete:
@@ -317,7 +325,7 @@ class AdminRoutes:
         return create_json_response(pending if result is None else result, status=202)
 
     async def _wait_for_changes(
-        self, name: str, find_stale_reads: Callable[[], Awaitable[StaleReads]]
+        self, request: Request, name: str, find_stale_reads: Callable[[], Awaitable[StaleReads]]
     ) -> PendingChanges:
         archive = self._node.archive
         archive_state, stale_reads = await asyncio.gather(
@@ -325,7 +333,9 @@ class AdminRoutes:
         )
         error = archive.describe_errors(name) if archive_state == "pending" else ""
         is_complete = archive_state not in ("pending", "unowned") and not stale_reads.node_indexes
-        return PendingChanges(archive_state, error, stale_reads, is_complete)
+        return PendingChanges(
+            archive_state, filter_archive_error(error, request.principal), stale_reads, is_complete
+        )
 
     @route("GET", "/v1/cluster", "viewer", ClusterStatus, is_filtered=True)
     async def get_cluster_status(self, request: Request) -> Response:

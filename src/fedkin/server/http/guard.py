@@ -101,7 +101,12 @@ class Guard:
         finally:
             request.on_body = None  # It refers to the request, which would outlive its response.
             if opened and opened.entry.outcome != "ok":
-                self.audit_writer.update_entry(opened, outcome=outcome)
+                origin_id = opened.entry.origin_id
+                if outcome == "ok" and (
+                    target := context.state.federations.get(opened.entry.federation or "")
+                ):
+                    origin_id = origin_id or target.lifecycle.origin_id  # The request may have created it.
+                self.audit_writer.update_entry(opened, outcome=outcome, origin_id=origin_id)
 
     def count_refusal(self, request: Request, operation: str, error: FedkinError) -> None:
         """Nothing that an unknown sender chooses can start another entry."""

@@ -8,6 +8,7 @@ from fedkin.server.http.exchange import Request, Response, create_json_response,
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.tokens import TokenService
+from fedkin.server.state.visibility import filter_archive_error
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 
 MAX_TOKEN_REQUEST_BYTES = 4096
@@ -31,13 +32,14 @@ class TokenRoutes:
 
     @route("DELETE", "/v1/tokens/{token_id}", "owner", None, can_be_pending=True, is_filtered=True)
     async def revoke_token(self, request: Request) -> Response:
-        """Revoke a named token. Repeat the request while its status is 202."""
-        token_hash = await self._tokens.revoke_token(request.principal, request.parameters["token_id"])
+        """Revoke a named token and all that were created with it. Repeat it while the status is 202."""
+        token_hashes = await self._tokens.revoke_token(request.principal, request.parameters["token_id"])
         archive_state, stale_reads = await asyncio.gather(
-            self._tokens.wait_until_archived(token_hash, COMPLETION_TIMEOUT_S),
+            self._tokens.wait_until_archived(token_hashes, COMPLETION_TIMEOUT_S),
             self._node.stale_reads.notify_nodes(),
         )
         if archive_state != "pending" and not stale_reads.node_indexes:
             return Response(b"", status=204)
         error = self._node.archive.describe_errors("") if archive_state == "pending" else ""
+        error = filter_archive_error(error, request.principal)
         return create_json_response(PendingChanges(archive_state, error, stale_reads, False), status=202)

@@ -5,9 +5,15 @@ from contextlib import suppress
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
-from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT, MAX_TOKEN_COUNT
+from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT, MAX_TOKEN_COUNT, list_descendants
 from fedkin.ledger.tokens import Token
-from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
+from fedkin.protocol.errors import (
+    AuthenticationError,
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+)
 from fedkin.protocol.messages import ArchiveState
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.tokens import ADMIN_TOKEN_NAME, TokenInfo, TokenRequest
@@ -33,6 +39,13 @@ class TokenService:
         await self._admin.wait_until_current()
         registry, time_ms = self._context.registry, get_time_ms()
         federation = registry.get_runtime(request.federation).federation if request.federation else None
+        expiries_ms = [
+            each.expires_at_ms
+            for each in self._context.state.cluster.tokens.values()
+            if each.token_id == principal.token_id and each.expires_at_ms is not None
+        ]
+        if request.lifetime_s is not None:
+            expiries_ms.append(time_ms + round(1000 * request.lifetime_s))
         token = Token(
             request.token_hash,
             request.name,
@@ -41,9 +54,12 @@ class TokenService:
             federation.lifecycle.origin_id if federation else "",
             principal.name,
             time_ms,
-            None if request.lifetime_s is None else time_ms + round(1000 * request.lifetime_s),
+            min(expiries_ms, default=None),
+            creator_id=principal.token_id,
         )
         outcome = await self._context.ledger.commit(TokenRecord(token))
+        if outcome.verdict is Verdict.UNKNOWN_TARGET:
+            raise AuthenticationError(f"token {principal.name!r} is revoked")
         if outcome.verdict is Verdict.LIMIT_REACHED:
             raise InvalidRequestError(
                 f"a federation has at most {MAX_FEDERATION_TOKEN_COUNT} tokens, and a cluster "
@@ -62,24 +78,32 @@ class TokenService:
     async def list_tokens(self, principal: Principal) -> list[TokenInfo]:
         return [self._describe_token(each) for each in await self._read_tokens(principal)]
 
-    async def revoke_token(self, principal: Principal, token_id: str) -> str:
-        """Return the token's hash. The revocation is complete once it is archived, and known to all nodes."""
+    async def revoke_token(self, principal: Principal, token_id: str) -> list[str]:
+        """Return the hashes of the token and its descendants.
+
+        The revocation is complete once it is archived, and known to all nodes.
+        """
         tokens = [each for each in await self._read_tokens(principal) if each.token_id == token_id]
         if not tokens:
             raise NotFoundError(f"no token has the token_id {token_id[:80]!r}")
         if not tokens[0].is_revoked:
             await self._context.ledger.commit(TokenRevocationRecord(tokens[0].token_hash))
-        return tokens[0].token_hash
+        # The ledger has not revoked them if the revocation was applied before level 2.
+        descendants = list_descendants(self._context.state.cluster, tokens[0])
+        records = [TokenRevocationRecord(each.token_hash) for each in descendants if not each.is_revoked]
+        await asyncio.gather(*map(self._context.ledger.commit, records))
+        return [each.token_hash for each in (tokens[0], *descendants)]
 
-    async def wait_until_archived(self, token_hash: str, timeout_s: float) -> ArchiveState:
+    async def wait_until_archived(self, token_hashes: list[str], timeout_s: float) -> ArchiveState:
         """Return the state of a committed revocation."""
         context = self._context
         if not has_archive(context.config, context.state):
             return "none"
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                while (token := context.state.cluster.tokens.get(token_hash)) and not token.archive_id:
-                    await context.ledger.wait_for_position(context.state.cluster.position + 1)
+                for token_hash in token_hashes:
+                    while (token := context.state.cluster.tokens.get(token_hash)) and not token.archive_id:
+                        await context.ledger.wait_for_position(context.state.cluster.position + 1)
                 return "archived"
         return "pending"
 

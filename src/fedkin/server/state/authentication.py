@@ -19,6 +19,7 @@ from fedkin.protocol.names import hash_token, validate_name
 from fedkin.protocol.renewal import MAX_PRESENTED_TOKEN_COUNT, get_token_time_ms
 from fedkin.protocol.schema import Schema
 from fedkin.protocol.shapes import Shapes
+from fedkin.protocol.tokens import NAMED_TOKEN_PREFIX
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.state.phases import (
@@ -137,6 +138,8 @@ def get_client(context: NodeContext, caller: Caller) -> tuple[FederationRuntime,
 def _find_caller(
     context: NodeContext, federation: str, client_id: str, token: str, *, allows_expired: bool = False
 ) -> Caller:
+    if token.startswith(NAMED_TOKEN_PREFIX):
+        raise AuthenticationError("this route needs a client's token, and not a named token")
     check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None

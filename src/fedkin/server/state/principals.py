@@ -33,7 +33,7 @@ class Principal:
 
     def can_see_origin(self, federation: str | None, origin_id: str) -> bool:
         """As `can_see`, for records that outlast a federation whose name an unrelated one can reuse."""
-        return not self.federation or (self.federation == federation and origin_id in ("", self.origin_id))
+        return not self.federation or (self.federation == federation and origin_id == self.origin_id)
 
 
 ADMINISTRATOR = Principal(ADMIN_TOKEN_NAME, "owner")

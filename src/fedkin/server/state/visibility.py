@@ -45,6 +45,11 @@ def filter_cluster_status(status: ClusterStatus, principal: Principal) -> Cluste
     return replace(filtered, **{each: [name] for each in _NAME_LIST_FIELDS if name in getattr(status, each)})
 
 
+def filter_archive_error(error: str, principal: Principal) -> str:
+    """An error can quote the archive's location."""
+    return _HIDDEN_ERROR if error and principal.federation else error
+
+
 def _filter_archive_status(status: ArchiveStatus, name: str) -> ArchiveStatus:
     """An error can quote the key of another federation's object."""
     return ArchiveStatus(
