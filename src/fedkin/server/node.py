@@ -191,11 +191,11 @@ class Node:
         )
 
     async def run(self) -> None:
-        """Join the cluster and serve until cancelled. Any failure of a background task stops the node."""
+        """Join the cluster and serve until cancelled. A failed task stops the node, unless `jobs` runs it."""
         context = self.context
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.caches.run())
+                tasks.create_task(context.jobs.run_task("caches", self.caches.run))
                 tasks.create_task(self._publish_status())
                 tasks.create_task(monitor_disk_space(context))
                 await context.peers.start()
@@ -232,14 +232,15 @@ class Node:
                 _logger.info("node_serving", position=context.state.cluster.position)
                 tasks.create_task(report_progress(context))
                 tasks.create_task(self.archive.run())
-                tasks.create_task(self.storage.run())
-                tasks.create_task(self.usage.run())
+                tasks.create_task(context.jobs.run_task("storage_usage", self.storage.run))
+                tasks.create_task(context.jobs.run_task("usage", self.usage.run))
                 tasks.create_task(mark_erased_inputs(context))
                 tasks.create_task(release_old_inputs(context, self.storage, self.models.rebuild_model))
                 tasks.create_task(run_rollbacks(context, self.coordinator, self.reader))
                 if not is_standby:
                     self._start_disk_maintenance(tasks)
-                tasks.create_task(self._old_segments.remove_when_unused(context.peers))
+                remove_old_segments = functools.partial(self._old_segments.remove_when_unused, context.peers)
+                tasks.create_task(context.jobs.run_task("old_segments", remove_old_segments))
                 tasks.create_task(self.coordinator.run())
                 tasks.create_task(self.stand_ins.run())
                 tasks.create_task(self.conversion.remove_retired_layouts())

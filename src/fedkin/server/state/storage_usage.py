@@ -111,7 +111,9 @@ class StorageUsage:
             self._reserved_counts[federation_id] = count
 
     async def run(self) -> None:
-        await asyncio.gather(self._follow_disk_usage(), self._follow_expiries())
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_disk_usage())
+            await self._follow_expiries()
 
     async def _follow_disk_usage(self) -> None:
         while True:

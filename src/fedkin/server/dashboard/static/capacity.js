@@ -69,7 +69,7 @@ export function createFederationsCard(selectedName, signal) {
       describeStorage(usage),
     ]);
     renderTable(card.body, FEDERATION_COLUMNS, rows);
-    note.textContent = `${formatNumber(rows.length)} of ${formatCount(matches.length, "federation")}. Requests are those of the last 5 to 10 minutes. The caches hold the latest uploads.`;
+    note.textContent = `${formatNumber(rows.length)} of ${formatCount(matches.length, "federation")}. Requests are those of the last 5 to 10 minutes, on the nodes that serve now. The caches hold the latest uploads.`;
   }
 
   search.addEventListener("input", render);

@@ -19,7 +19,7 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
   for (const { tile, chart } of signalViews) tile.element.append(chart);
   const tiles = createElement("div", "tiles signals span-12", ...signalViews.map(({ tile }) => tile.element));
   const inputsNote = createNote("");
-  const inputs = createCard("Inputs", "span-5", inputsNote);
+  const inputs = createCard("Inputs", "span-5 inputs", inputsNote);
   const map = new FleetMap(federation, "span-7", signal, { showsLineage: true });
   const neighbors = createNeighborsCard(getPath, signal);
   const versions = createVersionsCard(getPath, signal, (models) => renderSignalCharts(signalViews, models));
@@ -44,9 +44,11 @@ export function createClientPage(page, { federation, clientId }, signal, { fleet
       formatNumber(entry.round_id),
     ]);
     map.setLineage(lineage, clientId);
+    if (client.is_erased) versions.showHistory({ client, models: [] });
   });
   return {
     showRoute(route) {
+      if (route.version && !/^[0-9]{1,18}$/.test(route.version)) return updateRoute({ version: null }, { replace: true });
       const selection = route.version ? { max_version: route.version } : getPageQuery(route);
       selectModel(getPath("history", { ...selection, limit: 1 }));
       for (const view of [map, neighbors, versions]) view.showRoute(route);
@@ -167,16 +169,17 @@ function createVersionsCard(getPath, signal, showModels) {
     });
     renderTable(card.body, columns, rows, "scroll");
   }
-  const selectPath = createPoller(card.element, 15, signal, (body) => {
+  function showHistory(body) {
     history = { ...body, models: body.models.map(hideUnknownTurnover) };
     showModels(history.models);
     renderVersions();
-  });
+  }
+  const selectPath = createPoller(card.element, 15, signal, showHistory);
   function showRoute(route) {
     until.setValue(route.query.until ?? "");
     newest.disabled = !(route.version || route.query.until || route.query.max_version);
     selectPath(getPath("history", getPageQuery(route)));
     renderVersions();
   }
-  return { element: card.element, showRoute };
+  return { element: card.element, showRoute, showHistory };
 }

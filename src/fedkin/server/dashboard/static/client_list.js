@@ -28,9 +28,10 @@ const changeQuery = (query, options) => updateRoute({ query: { page: null, ...qu
 
 function parseQuery(query) {
   const filter = Object.hasOwn(FILTERS, query.filter) ? query.filter : "active";
-  const order = query.order ?? FILTERS[filter].order ?? "client_id";
+  const order = COLUMNS.find(({ order }) => order && order === query.order)?.order ?? FILTERS[filter].order ?? "client_id";
+  const direction = ["ascending", "descending"].includes(query.direction) ? query.direction : getDefaultDirection(order);
   const pageNumber = Math.max(1, Number.parseInt(query.page) || 1);
-  return { filter, search: query.search ?? "", order, direction: query.direction ?? getDefaultDirection(order), pageNumber };
+  return { filter, search: query.search ?? "", order, direction, pageNumber };
 }
 
 export function createClientList(federation, className, signal, showCounts) {

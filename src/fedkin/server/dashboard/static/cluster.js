@@ -51,7 +51,8 @@ function updateNodeTiles(tiles, overview) {
   else tiles.failures.update(has_quorum ? "Disks full" : "No quorum", "Uploads are refused", "bad");
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const backlog = nodes.reduce((sum, node) => sum + node.repair_backlog, 0);
-  tiles.nodes.update(`${readyCount} of ${nodes.length}`, `${formatNumber(backlog)} fragments to repair`, !has_quorum ? "bad" : readyCount < nodes.length ? "warning" : "");
+  const backlogNote = overview.token_federation ? "" : `${formatNumber(backlog)} fragments to repair`;
+  tiles.nodes.update(`${readyCount} of ${nodes.length}`, backlogNote, !has_quorum ? "bad" : readyCount < nodes.length ? "warning" : "");
 }
 
 function describeZone(zones, name) {
@@ -83,7 +84,7 @@ export function createActivityCards(tiles, signal) {
     if (nodes.length) tiles.cpu.update(formatPercent(usage), `Peak ${formatPercent(peakUsage)} in 10 minutes`, chooseTone(usage));
     renderNodeCapacities(capacity.body, nodes);
     tiles.rate.update(formatNumber(last_minute.syncs_per_s, 1), `${formatNumber(last_minute.errors_per_s, 1)} errors/s, last minute`);
-    tiles.latency.update(formatLatency(last_minute.p99_s), `p50 ${formatLatency(last_minute.p50_s)}, last minute`);
+    tiles.latency.update(formatLatency(last_minute.p99_s), `p50 ${formatLatency(last_minute.p50_s)}, on the server, last minute`);
     const getSeries = (lines) => lines.map(({ color, field, label }) => ({ color, label, values: points.map((point) => point[field]) }));
     const labels = { firstLabel: formatAge(points.length * interval_s), lastLabel: "now", describePoint: (index) => formatAge((points.length - 1 - index) * interval_s) };
     renderChart(rate.body, getSeries(RATE_LINES), { ...labels, minLimit: 2, formatValue: (value, isExact) => `${formatNumber(value, isExact ? 1 : 0)}/s` });

@@ -42,6 +42,7 @@ function describeFederation(name, { overview, isCurrent }) {
   const federation = overview?.federations.find((each) => each.name === name);
   const title = createElement("h1", "", name);
   if (federation) return [title, createBadge(federation.phase), createNote(`Encoding ${federation.encoding}`)];
+  if (overview?.token_federation && name && name !== overview.token_federation) return [title, createNote(`This token is only for ${overview.token_federation}.`)];
   // A node without a quorum may have an empty or old replica.
   if (!isCurrent || !overview.is_serving) return [title, createNote("The federations are unknown until this node has a quorum.")];
   if (name) return [title, createNote("This federation does not exist.")];
