@@ -1,16 +1,20 @@
 """Replaced training stays refused across a restore."""
 
 import os
+import random
 import sys
 import time
+from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from fedkin import ConflictError, InvalidRequestError, ModelReplacedError
 from fedkin.client import transfer
 from fedkin.protocol.archive import TakeOverRequest
-from fedkin.protocol.rollback_log import LoggedRollback
+from fedkin.protocol.rollback_log import LoggedRollback, merge_rollbacks
+from fedkin.server.replacement.scopes import add_versions, decode_scope, encode_scope
 from fedkin.testing import LocalCluster
 from tests.replacement.fleet import Fleet, list_contents
 from tests.replacement.test_points import create_skewed_cluster, get_separated_time
@@ -140,3 +144,21 @@ def test_running_client_learns_of_a_restored_refusal_from_a_read(cluster, name, 
     restore_backup(cluster, name, tmp_path / "backup")
     fleet.clients[0].get_model()
     assert fleet.clients[0].directory.state.rollback_version == fleet.models[0].version + 1
+
+
+@pytest.mark.parametrize("client_count", [1000, 12_000, 50_000])
+def test_log_of_many_rollbacks_fits_a_resumption_and_an_import(client_count):
+    generator, logs = random.Random(0), [[], []]
+    clients = [
+        SimpleNamespace(client_id=f"store-{index}", is_fenced=True, version=generator.randrange(4000))
+        for index in range(client_count)
+    ]
+    lifecycle = SimpleNamespace(restore_point=None, counter_floor=0)
+    federation = SimpleNamespace(clients_by_index=clients, lifecycle=lifecycle)
+    mask = encode_scope(federation, b"\xff" * (client_count // 8), [each.client_id for each in clients])
+    for index in range(80):
+        rollback = LoggedRollback(str(index), index, 0, 0, None, False, mask)
+        log = merge_rollbacks(logs[index % 2], [rollback])
+        logs[index % 2] = log = merge_rollbacks([add_versions(rollback, clients, log) or rollback], log)
+        assert index or decode_scope(log[0])[1].compressed_versions
+        assert len(msgspec.json.encode(merge_rollbacks(*logs))) < 700_000  # The body may have 768,000 bytes.

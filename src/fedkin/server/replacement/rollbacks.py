@@ -134,7 +134,8 @@ class RollbackService:
     ) -> None:
         """Without them, a restore from an earlier backup also refuses the training after this rollback."""
         clients = [federation.clients_by_index[index] for index in indexes]
-        if self._context.state.cluster.level >= 2 and (completed := add_versions(logged, clients)):
+        log = federation.lifecycle.rollback_log
+        if self._context.state.cluster.level >= 2 and (completed := add_versions(logged, clients, log)):
             with suppress(UnavailableError, OutcomeUnknownError):
                 await self._context.ledger.commit(RollbackLogRecord(federation.name, history, completed))
 

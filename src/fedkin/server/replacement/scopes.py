@@ -21,6 +21,8 @@ _ID_HASH_BYTES = 6
 _MAX_SCOPE_BYTES = 8 * 2**10
 _MAX_VERSION_COUNT = 50_000
 _MAX_VERSION_BYTES = 96 * 2**10
+_MAX_LOG_BYTES = 192 * 2**10
+"""No versions are added beyond it. The whole log is in one ledger entry, and two logs in one request."""
 
 
 class RollbackScope(msgspec.Struct, frozen=True, array_like=True):
@@ -55,14 +57,17 @@ def encode_scope(federation: Federation, client_mask: bytes, client_ids: list[st
     return zlib.compress(client_mask) + msgspec.msgpack.encode(scope)
 
 
-def add_versions(rollback: LoggedRollback, clients: Sequence[Client]) -> LoggedRollback | None:
+def add_versions(
+    rollback: LoggedRollback, clients: Sequence[Client], log: Sequence[LoggedRollback]
+) -> LoggedRollback | None:
     """`clients` are those of the mask, after their fence. Return None if the result would be too large."""
     mask, scope = decode_scope(rollback)
     versions = np.array(
         [each.version + 1 if each.is_fenced else each.min_base_version for each in clients], "<i8"
     )
     content = zlib.compress(versions.view(np.uint8).reshape(-1, 8).T.tobytes())
-    if not scope or len(clients) > _MAX_VERSION_COUNT or len(content) > _MAX_VERSION_BYTES:
+    free_bytes = min(_MAX_LOG_BYTES - sum(len(each.compressed_mask) for each in log), _MAX_VERSION_BYTES)
+    if not scope or len(clients) > _MAX_VERSION_COUNT or len(content) > free_bytes:
         return None
     suffix = msgspec.msgpack.encode(replace(scope, compressed_versions=content))
     return replace(rollback, compressed_mask=zlib.compress(mask) + suffix)
