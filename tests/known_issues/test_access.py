@@ -1,0 +1,62 @@
+"""Open bugs of tokens and the audit log."""
+
+import tomllib
+
+from fedkin.client import transfer
+from fedkin.client.admin import AdminClient
+from fedkin.ledger import audit_log
+from fedkin.ledger.records import AuditRecord
+from fedkin.ledger.replica import open_replica
+from fedkin.protocol.audit_log import AuditEntry
+from fedkin.testing import LocalCluster
+from tests.access.test_renewal import Store
+from tests.archive.clusters import create_federation, restore_backup
+from tests.http.raw_client import RawClient
+from tests.known_issues.marks import check_behavior, mark_known_issue
+from tests.transfer.commands import resume_federation, run_command
+
+
+@mark_known_issue("a rotation gives the operator the client's new token")
+def test_operator_cannot_read_parameters_through_a_rotation(tmp_path):
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        path = tmp_path / "operator.toml"
+        run_command(cluster, "token", "create", "helpdesk", "--role", "operator", "--output", path)
+        with AdminClient(cluster.endpoints, tomllib.loads(path.read_text())["admin_token"]) as operator:
+            token = operator.rotate_client("chain", "a").token
+        response = RawClient(cluster, token, "/v1/federations/chain/clients/a").send("GET", "/model")
+        check_behavior(response.status != 200, "an operator has downloaded a model")
+
+
+@mark_known_issue("no saved state has the renewal")
+def test_restore_without_an_archive_revives_no_renewed_token(tmp_path):
+    with LocalCluster(1, archive=None) as cluster:
+        store = Store(cluster, tmp_path, "chain")
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        store.renew_token()
+        assert store.send(store.credentials.token, path="/model").status == 401
+    with restore_backup(tmp_path / "backup", None) as restored:
+        resume_federation(restored, "chain", "--trust-credentials")
+        store.use_cluster(restored)
+        response = store.send(store.credentials.token, path="/model")
+        check_behavior(response.status != 200, "the replaced token reads its model")
+
+
+@mark_known_issue("the full log drops the oldest entries of the token with the most")
+def test_token_cannot_displace_its_own_audit_entry(monkeypatch, tmp_path):
+    monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
+    replica = open_replica(tmp_path / "ledger.sqlite", 1)
+    for position in range(1, 1000):
+        entry = AuditEntry(
+            entry_id=position,
+            time_s=0.0,
+            kind="change",
+            actor="alice",
+            address="",
+            node_index=0,
+            operation="erase_client" if position == 1 else "update_settings",
+        )
+        replica.machine.apply(position, AuditRecord(entry, 0, "alice"))
+        assert position in replica.state.audit_log.rows
+    replica.database.close()
+    check_behavior(1 in replica.state.audit_log.rows, "the entry of the erasure is gone")

@@ -1,0 +1,129 @@
+"""Open bugs of the PyTorch adapter."""
+
+import contextlib
+
+import pytest
+
+from fedkin import ConfigurationError
+from tests.client.fixtures import create_federation, single_node
+from tests.client.torch_modules import nn, torch
+from tests.known_issues.marks import check_behavior, mark_known_issue
+
+# isort: split
+from fedkin.client.pytorch import TorchAdapter, convert_to_parameters, export_parameters
+
+__all__ = ["create_federation", "single_node"]
+
+
+def create_module():
+    module = nn.Linear(4, 1)
+    nn.init.zeros_(module.weight)
+    nn.init.zeros_(module.bias)
+    return module
+
+
+def sync_and_roll_back(federation, adapter, module):
+    """Add 1 and then 100 to each parameter, and roll back the second sync."""
+    round_ids = []
+    for step in (1, 100):
+        for parameter in module.parameters():
+            parameter.data += step
+        round_ids.append(adapter.sync().receipt.round_id)
+    federation.cluster.admin.rollback_federation(
+        federation.name, confirm=federation.name, to_round=round_ids[0]
+    )
+    assert adapter.sync().replacement and module.weight[0, 0] == 1
+
+
+@mark_known_issue("so few random values can correlate with the last sync by chance")
+def test_small_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
+    torch.manual_seed(0)
+    module, restarted = nn.Linear(4, 1), nn.Linear(4, 1)
+    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
+    adapter = TorchAdapter(client, module)
+    module.weight.data += 0.01 * torch.randn(1, 4)
+    adapter.sync()
+    module.weight.data += 0.03 * torch.randn(1, 4)
+    restarted.load_state_dict(dict(module.named_parameters()))
+    with contextlib.suppress(ConfigurationError):
+        TorchAdapter(client, restarted)
+    check_behavior(torch.equal(restarted.weight, module.weight), "the last sync has replaced the checkpoint")
+
+
+@mark_known_issue("a layer without parameters is not probed")
+def test_value_that_is_derived_through_a_closure_is_updated_or_refused(single_node, create_federation):
+    class Scale(nn.Module):
+        value = 0.0
+
+        def get_extra_state(self):
+            return {}
+
+        def set_extra_state(self, state):
+            self.value = module[0].weight.max().item()
+
+    module = nn.Sequential(create_module(), Scale())
+    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
+    with contextlib.suppress(ConfigurationError):
+        adapter = TorchAdapter(client, module, keep_module=True)
+        module[0].weight.data += 1
+        adapter.sync()
+        check_behavior(module[1].value == 1, f"the derived value is {module[1].value}, expected 1")
+
+
+@mark_known_issue("only the last sync's local tensors are saved")
+def test_rollback_undoes_the_training_of_local_tensors(single_node, create_federation):
+    federation = create_federation(
+        single_node, export_parameters(module := create_module(), exclude=["bias"])
+    )
+    adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
+    sync_and_roll_back(federation, adapter, module)
+    check_behavior(module.bias.item() <= 1, f"the local bias is {module.bias.item()}, expected at most 1")
+
+
+@mark_known_issue("until the next upload, every checkpoint counts as trained from the replaced model")
+def test_checkpoint_that_was_trained_after_a_rollback_is_kept(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(module := create_module()))
+    client = federation.create_client(timeout_s=60)
+    sync_and_roll_back(federation, TorchAdapter(client, module, keep_module=True), module)
+    module.weight.data += 1
+    (restarted := create_module()).load_state_dict(module.state_dict())
+    TorchAdapter(federation.create_client(timeout_s=60), restarted, keep_module=True)
+    check_behavior(restarted.weight[0, 0] == 2, "keep_module=True has discarded the later training")
+
+
+@mark_known_issue("a state_dict does not tell a float buffer from a parameter")
+def test_conversion_omits_a_float_counter():
+    (module := create_module()).register_buffer("samples_seen", torch.tensor(1234.0))
+    parameters = convert_to_parameters(module.state_dict())
+    check_behavior("samples_seen" not in parameters, "the sample count would be uploaded")
+
+
+@mark_known_issue("the accountant is no state that fit resets")
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_opacus_accountant_counts_only_the_uploaded_pass(single_node, create_federation):
+    opacus = pytest.importorskip("opacus")
+    torch.manual_seed(0)
+    inputs, targets, engine = torch.randn(20, 4), torch.randn(20, 1), opacus.PrivacyEngine()
+    federation = create_federation(single_node, export_parameters(module := create_module()))
+    module, optimizer, _ = engine.make_private(
+        module=module,
+        optimizer=torch.optim.SGD(module.parameters(), 0.05),
+        data_loader=torch.utils.data.DataLoader(torch.utils.data.TensorDataset(inputs), batch_size=20),
+        noise_multiplier=1.0,
+        max_grad_norm=1.0,
+        poisson_sampling=False,
+    )
+
+    def compute_loss(module, row_indexes):
+        return nn.functional.mse_loss(module(inputs[row_indexes]), targets[row_indexes])
+
+    def train(module, row_indexes):
+        optimizer.zero_grad()
+        compute_loss(module, row_indexes).backward()
+        optimizer.step()
+
+    TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True).fit(
+        train, compute_loss, 20
+    )
+    step_count = sum(count for _, _, count in engine.accountant.history)
+    check_behavior(step_count == 1, f"the accountant has {step_count} steps, expected 1")

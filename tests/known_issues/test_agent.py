@@ -1,0 +1,104 @@
+"""Open bugs of the store agent. The exports have the notation of tests/forecast/test_row_meaning.py."""
+
+import contextlib
+import datetime
+
+import numpy as np
+import pytest
+
+from fedkin import ConfigurationError
+from fedkin.forecast.sales import read_sales
+from tests.forecast.answers import inspect_file
+from tests.forecast.test_blocks import UNSEEN_BOUNDARIES
+from tests.forecast.test_known_demand import PRODUCTS, Scenario, compute_order
+from tests.forecast.test_ordering import train_and_forecast
+from tests.forecast.test_pooling import create_history
+from tests.forecast.test_row_meaning import write_export
+from tests.known_issues.marks import check_behavior, mark_known_issue
+
+__all__ = ["write_export"]
+
+
+def check_order(means, checked_count, tolerance, period_days=1):
+    scenario = Scenario(means, checked_count, None, period_days)
+    (order, _, _), _ = compute_order(scenario, np.random.default_rng(0), datetime.date(2025, 6, 2))
+    demand = means[-7:, :checked_count].sum()
+    check_behavior(abs(order / demand - 1) < tolerance, f"the order is {order:.0f}, expected {demand:.0f}")
+
+
+def create_means(day_count):
+    return np.full((day_count + 7, len(PRODUCTS)), 20.0)
+
+
+@mark_known_issue("a usual file has the same rows")
+@pytest.mark.parametrize("name", UNSEEN_BOUNDARIES)
+def test_unmarked_section_boundary_gets_a_question(write_export, name):
+    text, options, total = UNSEEN_BOUNDARIES[name]
+    result = inspect_file(write_export(text), options)
+    check_behavior(result.exit_code == 1, f"the total is {total}, without a question")
+
+
+@mark_known_issue("a column with an unknown header excludes no row")
+def test_void_flag_in_an_unknown_column_excludes_its_row_or_gets_a_question(write_export):
+    result = inspect_file(write_export("Date,SKU,Qty,Mitatoity|18,A,5,0|19,A,5,0|19,B,30,1|20,A,5,0"))
+    check_behavior(result.exit_code == 1 or "total units: 15\n" in result.output, result.output)
+
+
+@mark_known_issue("the level guard needs six weeks to tell a trend from noise")
+def test_order_follows_a_launch_that_has_decayed_for_five_weeks():
+    means = create_means(200)
+    means[:, :5] = 0
+    means[-42:, :5] = np.append(np.geomspace(100, 15, 35), [15] * 7)[:, None]
+    check_order(means, 5, 0.5)
+
+
+@mark_known_issue("the model has no cycle of four weeks")
+def test_order_follows_a_cycle_of_14_high_and_14_low_days():
+    means = create_means(28 * 7)
+    means[:, :5] = np.where(np.arange(len(means)) % 28 < 14, 50, 5)[:, None]
+    check_order(means, 5, 0.25)
+
+
+@mark_known_issue("the second peak counts as demand")
+def test_two_consecutive_bulk_sales_do_not_raise_the_order():
+    means = create_means(200)
+    means[-9:-7, :5] *= 7
+    check_order(means, 5, 0.1)
+
+
+@mark_known_issue("one earlier year cannot tell an event from a season")
+def test_single_peak_of_the_only_earlier_year_does_not_recur():
+    means = create_means(450)
+    means[-378:-357] *= 3
+    check_order(means, len(PRODUCTS), 0.15)
+
+
+@mark_known_issue("a weekly store's level keeps a part of a past peak")
+def test_weekly_store_orders_its_demand_after_a_peak():
+    means = create_means(7 * 16)
+    means[-42:-28] *= 4
+    check_order(means, len(PRODUCTS), 0.05, 7)
+
+
+@mark_known_issue("training takes a part of the rise for growth")
+def test_order_after_a_lasting_rise_is_the_new_demand():
+    means = create_means(7 * 16)
+    means[-35:] *= 10
+    check_order(means, len(PRODUCTS), 0.1)
+
+
+@mark_known_issue("the cause is unknown")
+def test_missing_product_does_not_raise_the_other_orders_of_a_weekly_store():
+    history = create_history(np.full((40, 8), 100.0), 0, period_days=7)
+    history.units[-14:-1, 7] = 0
+    ratio = train_and_forecast(history, 1)[:, :7].mean() / 100
+    check_behavior(ratio < 1.04, f"the other products get {ratio:.2f} times their demand")
+
+
+@mark_known_issue("only inspect and run ask whether a date begins or ends its week")
+def test_read_sales_does_not_guess_the_meaning_of_weekly_dates(write_export):
+    dates = np.datetime64("2024-01-07") + 7 * np.arange(12)
+    path = write_export("|".join(["Date,SKU,Qty", *(f"{date},{code},50" for date in dates for code in "AB")]))
+    assert "--week-date" in inspect_file(path).output
+    with contextlib.suppress(ConfigurationError):
+        check_behavior(not read_sales(path).rows.height, "the dates are read without week_date")
