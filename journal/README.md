@@ -154,6 +154,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [What the fixes cost a sync](cost-of-the-fixes.md) | |
 | [The Vendor load on separate machines](vendor-load.md) | |
 | [Where the time of the closing burst goes](time-breakdown.md) | |
+| [What the fixes of 0.5.1 cost the sync path](cost-of-the-fixes-in-0.5.1.md) | |
 | [The bottleneck of the Vendor load](vendor-bottleneck.md) | |
 | [The performance figures of release 0.3.0](figures-of-0.3.0.md) | |
 | [Forecast results by release](forecast-results.md) | |

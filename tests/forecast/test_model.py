@@ -166,7 +166,9 @@ def test_lumpy_demand_is_forecast_at_its_mean():
         table = FeatureTable(history)
         return forecast_demand(train_model(create_initial_parameters(400), table, seed=0), table, 28).mean()
 
-    assert np.mean([forecast_mean(seed) for seed in range(6)]) == pytest.approx(0.15 * 12, rel=0.05)
+    means = [forecast_mean(seed) for seed in range(6)]
+    assert np.mean(means) == pytest.approx(0.15 * 12, rel=0.05)
+    assert means == pytest.approx([0.15 * 12] * 6, rel=0.12)
 
 
 def test_each_product_repeats_its_own_season():

@@ -166,8 +166,8 @@ def _print_upgrade_status(status: ClusterStatus) -> None:
     indexes = [str(node.index) for node in status.nodes if node.max_level <= status.level]
     if not indexes:
         click.echo(
-            "Upgrade: all nodes have the new release. Its changed rules and fixes stay off, and the nodes "
-            "can return, until 'fedkin cluster finalize'."
+            "Upgrade: all nodes have the new release. Some of its fixes stay off until 'fedkin cluster "
+            "finalize', which ends the way back to a release of the present level."
         )
     elif len(indexes) < len(status.nodes):
         click.echo(f"Upgrade: in progress. Nodes without the new release: {', '.join(indexes)}.")
