@@ -2,7 +2,9 @@
 
 import json
 import shutil
+from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +12,9 @@ from fedkin import Client
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import load_credentials
+from fedkin.protocol.archive import TakeOverRequest
+from fedkin.protocol.errors import ConflictError, InvalidRequestError
+from fedkin.protocol.messages import Location
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient
@@ -24,6 +29,7 @@ from tests.transfer.commands import (
     take_snapshot,
     unmount_archive,
 )
+from tests.transfer.interruptions import move_until
 
 DAY_S = 24 * 3600.0
 
@@ -253,3 +259,92 @@ def test_replica_of_an_archive_in_s3_is_incomplete(name, tmp_path):
         transfer.restore_federation(standby.admin, tmp_path / "backup")
         assert "may be an outdated copy" in resume_federation(standby, name, exit_code=1)
         resume_federation(standby, name, "--trust-credentials")
+
+
+def test_refused_resumption_changes_nothing(first, name, path):
+    first.admin.erase_client(name, "a", confirm="a")
+    first.admin.update_settings(name, {"neighbor_count": 9})
+    transfer.restore_federation(first.admin, path, replaces=True)
+    expected = get_client_states(first, name), first.admin.get_federation(name).settings
+    assert "--keep-training" in run_command(
+        first, "federation", "resume", name, "--confirm", name, exit_code=1
+    )
+    assert (get_client_states(first, name), first.admin.get_federation(name).settings) == expected
+    first.admin.update_settings(name, {"neighbor_count": 9})  # As an interrupted resumption does.
+    transfer.restore_federation(first.admin, path, replaces=True)
+
+
+def test_setting_that_the_resumption_would_override_is_not_acknowledged(first, name, path):
+    first.admin.update_settings(name, {"share": 2.0})
+    transfer.restore_federation(first.admin, path, replaces=True)
+    assert "after 'resume'" in run_command(first, "federation", "configure", name, "--share=1", exit_code=1)
+
+
+def test_later_client_gets_no_partition_before_the_missing_extension(first, second, name, path):
+    first.admin.extend_federation(name, WORKLOAD.initial_parameters | {"added": np.zeros(2, np.float32)})
+    first.admin.enroll_clients(name, ["late"])
+    transfer.restore_federation(second.admin, path)
+    with pytest.raises(ConflictError, match="extensions"):
+        second.admin.set_partition(name, ["late"], "north")
+    assert not second.admin.find_client(name, "late")
+
+
+def test_backup_of_a_rehearsal_stays_a_rehearsal(second, name, path):
+    transfer.restore_federation(second.admin, path)
+    resume_federation(second, name, "--rehearsal")
+    transfer.back_up_federation(second.admin, name, path := path.with_name("rehearsal"))
+    delete_federation(second, name)
+    transfer.restore_federation(second.admin, path)
+    assert "REHEARSAL" in resume_federation(second, name, "--trust-credentials")
+    assert len(list(Path(second.archive).glob(f"federations/{name}/*"))) == 1
+
+
+def test_former_owner_is_told_of_the_uploads_of_a_successor_that_has_given_up(first, second, name, path):
+    suspend_federation(first, name)
+    transfer.restore_federation(second.admin, path)
+    resume_federation(second, name)
+    suspend_federation(second, name)
+    output = run_command(first, "federation", "resume", name, input_text="no\n", exit_code=1)
+    assert f"restore --from-archive {name} --replace" in output
+
+
+def test_field_that_a_node_lacks_is_explained(first, name, path):
+    with pytest.raises(InvalidRequestError, match="earlier release"):
+        first.admin.send_transfer_message("PUT", name, "archive-restore?later_option=1", None, type(None))
+
+
+def test_rehearsal_accepts_its_own_token_although_its_floor_is_ahead_of_the_clock(second, name, path):
+    transfer.restore_federation(second.admin, path)
+    status = second.admin.get_phase(name)
+    floor = status.counter_floor + 3_600_000
+    second.admin.take_over_federation(
+        name, TakeOverRequest(status.generation, is_rehearsal=True, min_counter_floor=floor)
+    )
+    token = second.admin.rotate_client(name, "a").token
+    assert RawClient(second, token, f"/v1/federations/{name}/clients/a").send("GET").status == 200
+
+
+def test_repeated_catalog_does_not_discard_the_later_ones(first, name, path):
+    fingerprints = "a" * 80, "b" * 80
+    for count in 1, 2:
+        first.admin.update_settings(name, {"catalog_fingerprints": fingerprints[:count]})
+    transfer.restore_federation(first.admin, path, replaces=True)
+    first.admin.update_settings(name, {"catalog_fingerprints": fingerprints[:1]})
+    resume_federation(first, name)
+    assert tuple(first.admin.get_federation(name).settings.catalog_fingerprints) == fingerprints
+
+
+def test_no_statement_is_needed_where_no_other_cluster_can_serve(first, second, name, path):
+    for cluster in first, second:
+        if cluster is second:
+            transfer.restore_federation(second.admin, path)
+        suspend_federation(first, name)
+        cluster.admin.resume_federation(name, confirm=name)
+    delete_federation(first, name)
+    move_until(second, first, None, b"import/rows", name)
+    location = Location(first.admin.get_cluster_id(), first.endpoints, None)
+    for phase, options in ("paused", {}), ("moved", {"location": location, "is_pending": True}):
+        second.admin.change_phase(name, second.admin.get_phase(name).create_change(phase, **options))
+    second.admin.wait_for_archive(name, invalidates_tokens=True)
+    plan = first.admin.get_take_over_plan(name, checks_owner=False)
+    assert (plan.head.phase, plan.other_owner) == ("moved", "")

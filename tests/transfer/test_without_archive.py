@@ -5,6 +5,7 @@ import sys
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
@@ -12,8 +13,8 @@ from fedkin.client.admin.missing_changes import compute_missing_changes
 from fedkin.client.admin.saved_states import SavedState
 from fedkin.client.credentials import save_credentials
 from fedkin.protocol.admin import ClientSummary, RestoreReport
-from fedkin.protocol.archive import TakeOverPlan
-from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
+from fedkin.protocol.errors import ConflictError, PermissionDeniedError
 from fedkin.protocol.transfer import PhaseStatus
 from fedkin.testing import LocalCluster
 from tests.transfer.backups import create_history
@@ -349,3 +350,58 @@ def test_saved_state_has_an_undated_erasure_of_release_0_2_0(erased_sequence):
         status, RestoreReport(1, 1000, []), clients, TakeOverPlan("no_archive"), saved.create_changes(clients)
     )
     assert (missing.revoked_ids, missing.erased_ids) == (["a"], ["a"] * (not erased_sequence))
+
+
+def test_federation_token_cannot_change_its_quotas_by_a_resumption(first, name, path):
+    token, _ = first.admin.create_token("tenant", "owner", federation=name)
+    suspend_federation(first, name)
+    status = first.admin.get_phase(name)
+    with AdminClient(first.endpoints, token) as tenant:
+        for change in {"share": 1000.0}, {"max_storage_bytes": 1}:
+            settings = replace(status.settings, **change)
+            request = TakeOverRequest(status.generation, trusts_credentials=True, later_settings=settings)
+            with pytest.raises(PermissionDeniedError):
+                tenant.take_over_federation(name, request)
+        tenant.take_over_federation(
+            name, replace(request, later_settings=replace(status.settings, neighbor_count=3))
+        )
+    assert first.admin.get_federation(name).settings == replace(status.settings, neighbor_count=3)
+
+
+def test_saved_settings_of_an_earlier_import_are_not_repeated(first, name, path, tmp_path):
+    with AdminClient.from_file(shutil.copy(first.admin_path, tmp_path)) as outdated:
+        for neighbor_count in 3, 4, 5, 6:
+            outdated.update_settings(name, {"neighbor_count": neighbor_count})
+        transfer.restore_federation(first.admin, path, replaces=True)
+        resume_federation(first, name, "--trust-credentials")
+        first.admin.update_settings(name, {"neighbor_count": 9})
+        outdated.suspend_federation(name)
+        outdated.resume_federation(name, confirm=name, trust_credentials=True)
+    assert first.admin.get_federation(name).settings.neighbor_count == 9
+
+
+@pytest.mark.parametrize("is_rehearsal", [True, False])
+def test_erasure_in_an_unresumed_test_copy_does_not_reach_the_real_one(
+    is_rehearsal, first, second, name, path, tmp_path
+):
+    real_path = shutil.copy(first.admin_path, tmp_path / "real.toml")
+    with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path / "test.toml")) as test:
+        transfer.restore_federation(test, path)
+        test.erase_client(name, "a", confirm="a")
+        transfer.restore_federation(test, path, replaces=True)
+        if is_rehearsal:
+            test.resume_federation(name, confirm=name, rehearsal=True)
+    suspend_federation(first, name)
+    output = resume_federation(
+        first, name, "--trust-credentials", "--admin-file", real_path, exit_code=not is_rehearsal
+    )
+    assert is_rehearsal or "--skip-erasure" in output
+    assert all(get_client_states(first, name)["a"])
+
+
+def test_refused_resumption_repeats_no_saved_change(first, name, path):
+    first.admin.erase_client(name, "a", confirm="a")
+    transfer.restore_federation(first.admin, path, replaces=True)
+    with pytest.raises(ConflictError, match="--keep-training"):
+        first.admin.resume_federation(name, confirm=name, trust_credentials=True)
+    assert all(get_client_states(first, name)["a"])

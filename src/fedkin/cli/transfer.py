@@ -434,10 +434,10 @@ def _print_missing_changes(
         click.echo(f"ANOTHER CLUSTER has erased these clients: {', '.join(client_ids)}.")
     if missing.plan.unarchived_sequences:
         click.echo(describe_unarchived_uploads(missing.plan))
-    elif missing.status.has_served and missing.plan.head and missing.plan.other_owner:
+    if missing.may_lack_archived_uploads:
         click.echo(
-            "This copy is older than the archive. To keep the later uploads, first run: "
-            f"fedkin federation restore --from-archive {name} --replace"
+            "This copy is older than the archive. To keep the later uploads, first back it up to a file, and "
+            f"run: fedkin federation restore --from-archive {name} --replace"
         )
     if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")

@@ -210,6 +210,8 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """Serve it despite the plan's `required_omission` and `missing_extension_count`."""
     later_settings: FederationSettings | None = None
     """Those that the sender knows of. The plan's outrank them."""
+    is_dry_run: bool = False
+    """Only check the request, and change nothing."""
 
 
 class TakeOverResult(Struct, frozen=True):

@@ -36,7 +36,12 @@ def merge_settings(
         history_retention_s=max(later.history_retention_s, current.history_retention_s),
     )
     kept_names = "encoding", "running_statistics", *plan.kept_setting_names
-    return replace(later, **{name: getattr(current, name) for name in kept_names})
+    kept = {name: getattr(current, name) for name in kept_names}
+    if set(current.catalog_fingerprints or ()) <= set(later.catalog_fingerprints or ()):
+        kept.pop(
+            "catalog_fingerprints", None
+        )  # The repetition of an extension has registered an earlier one.
+    return replace(later, **kept)
 
 
 def check_statements(

@@ -30,6 +30,7 @@ from fedkin.protocol.errors import (
     ConfigurationError,
     ConflictError,
     ExpiredError,
+    InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
     UnavailableError,
@@ -408,6 +409,17 @@ class AdminApi:
             if self._unverified_node_endpoints:
                 self._verify_node_endpoints()
             return run_blocking(self._transport.send(request, parse))
+        except InvalidRequestError as error:
+            # This library has chosen every name in these routes' requests.
+            is_transfer = request.path.partition("?")[0].endswith(
+                ("/take-over", "/archive-restore", "/phase")
+            )
+            if is_transfer and ("unknown field" in str(error) or "is unknown or repeated" in str(error)):
+                raise InvalidRequestError(
+                    f"{error}. The node may run an earlier release: use that release's command, or upgrade "
+                    "all nodes first"
+                ) from error
+            raise
         except AuthenticationError as error:
             if self._token.startswith(NAMED_TOKEN_PREFIX):
                 raise

@@ -24,6 +24,7 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
+    ConflictError,
     FedkinError,
     InvalidRequestError,
     NotFoundError,
@@ -98,6 +99,13 @@ class AdminClient(TokenApi, ReplacementApi):
             f"{get_path(name)}/settings", history_id=status.history_id, generation=status.settings_generation
         )
         federation = self._fetch_message(create_json_request("PATCH", path, message), FederationInfo)
+        if status.phase == "suspended" and (
+            names := (message.keys() & self.find_missing_changes(name).settings) - {"catalog_fingerprints"}
+        ):
+            raise ConflictError(
+                f"federation {name!r} has the requested {', '.join(sorted(names))} only until its resumption "
+                "repeats a later change: repeat this one after 'resume'"
+            )
         self.wait_for_changes(name, invalidates_tokens=False)
         return federation
 

@@ -19,6 +19,7 @@ from fedkin.migrations.client.legacy_logs import ChangeLog
 from fedkin.protocol.admin import ClientSummary
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
 from fedkin.protocol.files import create_directory, write_atomically
+from fedkin.protocol.rollback_log import merge_rollbacks
 from fedkin.protocol.transfer import PhaseStatus, get_cluster_id
 
 _logger = logging.getLogger("fedkin.client")
@@ -88,7 +89,7 @@ class LocalFiles:
                 self._states.save_state(state)
             for states, old in self._find_states(name, suspended, clients):
                 if old.is_partial and (
-                    status.archive_state == "none" or old.history_id == suspended.history_id
+                    status.archive_state == "none" or get_cluster_id(old.history_id) == status.cluster_id
                 ):
                     states.remove_partial_state(old)
                 elif status.archive_state == "none":
@@ -204,6 +205,19 @@ class LocalFiles:
         # A partial state has the suspended copy's extensions, which may be wrong repetitions.
         largest = max(reversed(states), key=lambda each: (not each.is_partial, each.extension_count))
         changes.extension_count, changes.extensions = largest.extension_count, largest.extensions
+        # Another cluster's copy that was never resumed may have been a test.
+        confirmed, changes.rollback_log = LocalChanges(), []
+        for state in states:
+            if not state.is_partial or get_cluster_id(state.history_id) == status.cluster_id:
+                confirmed.add_states(state.credentials)
+                changes.rollback_log = merge_rollbacks(changes.rollback_log, state.rollback_log)
+        changes.unconfirmed_erasure_ids = {
+            client_id
+            for state in states
+            for client_id, each in state.credentials.items()
+            if each.erased_time_ms
+            > (known.erased_time_ms if (known := confirmed.states.get(client_id)) else 0)
+        }
         changes.is_deleted = any(
             state.end == "deleted" or directory.list_deletion_marks(state) for directory, state in found
         )

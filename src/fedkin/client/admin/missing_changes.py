@@ -11,7 +11,7 @@ from fedkin.protocol.extensions import Extension, count_missing_extensions
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
 from fedkin.protocol.take_over import describe_unknown_changes, list_changed_settings, merge_settings
-from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus
+from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_cluster_id
 
 
 @dataclass
@@ -28,6 +28,10 @@ class LocalChanges:
     extension_count: int = 0
     rollback_log: list[LoggedRollback] = field(default_factory=list)
     settings_generation: int = 0
+    history_id: str = ""
+    """In which `settings_generation` counts."""
+    unconfirmed_erasure_ids: set[str] = field(default_factory=set)
+    """The clients that only another cluster's unresumed copy has erased, which may have been a test."""
     extensions: list[Extension] = field(default_factory=list)
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
@@ -55,6 +59,13 @@ class MissingChanges:
         return self.plan.head.phase == "deleted" if self.plan.head else self.local.is_deleted
 
     @property
+    def may_lack_archived_uploads(self) -> bool:
+        """Whether this copy has served, and another history has written the continuous backup since."""
+        if not (self.status.has_served and (head := self.plan.head)) or head.phase in ("moved", "deleted"):
+            return False
+        return bool(self.plan.other_owner) or get_cluster_id(head.history_id) != self.status.cluster_id
+
+    @property
     def known_time_s(self) -> float:
         """Unix time after which changes are unknown, if there is an `unknown_cause`."""
         return max(
@@ -71,11 +82,17 @@ class MissingChanges:
     @property
     def local_settings(self) -> FederationSettings | None:
         """The saved settings, if they are later than the federation's."""
-        if self.status.has_served:  # Only a rollback of its disks makes it older.
-            is_later = self.local.settings_generation > self.status.settings_generation
-        else:
-            is_later = self.local.time_s >= self.report.time_s
-        return self.local.settings if is_later else None
+        local, status = self.local, self.status
+        if local.time_s < self.report.time_s:
+            return None
+        if not status.has_served:
+            return local.settings
+        # Only a rollback of its disks makes it older. Each import counts the generations anew.
+        is_later = get_cluster_id(local.history_id) == status.cluster_id and (
+            (_get_import_position(local.history_id), local.settings_generation)
+            > (_get_import_position(status.history_id), status.settings_generation)
+        )
+        return local.settings if is_later else None
 
     @property
     def settings(self) -> dict[str, object]:
@@ -112,6 +129,10 @@ class MissingChanges:
         time_ms = int(1000 * max(time_s, self.known_time_s))
         counter = max([self.local.counter_floor, *(gap.restored_version for gap in self.report.clients)])
         return time_ms if time_ms > counter else counter + COUNTER_MARGIN
+
+
+def _get_import_position(history_id: str) -> int:
+    return int(history_id.partition(".")[0].rpartition("-")[2])
 
 
 def select_missing_states(
@@ -156,6 +177,9 @@ def compute_missing_changes(
                 missing.token_hashes[client_id] = state.token_hash
             else:
                 missing.revoked_ids.append(client_id)
+    if unconfirmed_ids := local.unconfirmed_erasure_ids.intersection(missing.erased_ids):
+        unconfirmed_ids.update(plan.unconfirmed_erasure_ids)
+        missing.plan = msgspec.structs.replace(plan, unconfirmed_erasure_ids=sorted(unconfirmed_ids))
     return missing
 
 

@@ -119,7 +119,12 @@ class Resumption:
         """Repeat the enrollments of those that the backup lacks, and earlier ones, to keep their order."""
         absent_states = self._list_absent_clients(missing := self.find_missing_changes())
         indexes = (index for index, (client_id, _) in enumerate(absent_states) if client_id in client_ids)
-        self._add_clients(missing, absent_states[: max(indexes, default=-1) + 1])
+        if (count := max(indexes, default=-1) + 1) and missing.extension_count:
+            raise ConflictError(
+                f"federation {self.name!r} lacks client {absent_states[count - 1][0]!r}, whose shape depends "
+                f"on {missing.extension_count} missing extensions: repeat those first"
+            )
+        self._add_clients(missing, absent_states[:count])
 
     def _list_absent_clients(self, missing: MissingChanges) -> list[tuple[str, CredentialState]]:
         present_ids = {each.client_id for each in self.admin.list_clients(self.name)}
@@ -147,12 +152,22 @@ class Resumption:
         return self.admin.take_over_federation(self.name, request)
 
     def _check_request(self, request: TakeOverRequest, missing: MissingChanges) -> None:
-        """The node repeats these checks, but only after the changes from local files."""
+        """Raise every refusal before the changes from local files are repeated."""
         if unknown_ids := set(self.skipped_erasure_ids) - set(missing.erased_ids):
             raise InvalidRequestError(f"there is no erasure of client {min(unknown_ids)!r} to skip")
         if not self.is_rehearsal and missing.status.archive_state != "rehearsal":
             plan = replace(missing.plan, missing_extension_count=missing.extension_count)
             check_statements(self.name, plan, request, is_deleted=missing.is_deleted)
+        if missing.local_states and self._has_dry_run():
+            self.admin.take_over_federation(self.name, replace(request, is_dry_run=True))
+
+    def _has_dry_run(self) -> bool:
+        """A node of release 0.5.0 has neither the dry run nor the refusals that need it."""
+        return all(
+            node.max_level >= 2
+            for node in self.admin.get_cluster_status().nodes
+            if node.state != "unreachable"
+        )
 
     def _repeat_local_changes(self, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""

@@ -51,7 +51,11 @@ def find_other_owner(
     """Return the last known owner, unless that is this cluster's writer or has given the federation up."""
     lifecycle = federation.lifecycle
     if location := head.location if head else lifecycle.suspended_location:
-        return OtherOwner(location.cluster_id, location.endpoints)
+        return (
+            None
+            if location.cluster_id == config.cluster_id
+            else OtherOwner(location.cluster_id, location.endpoints)
+        )
     if head:
         if head.writer_id == state.cluster.archive.writer_id or head.phase != "active":
             return None

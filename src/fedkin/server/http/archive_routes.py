@@ -37,9 +37,13 @@ class ArchiveRoutes:
         name = request.get_name("federation")
         body = decode_json("body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), TakeOverRequest)
         result = await self._take_over.resume_federation(
-            name, body, Precondition(request.is_abandoned, body.history_id)
+            name,
+            body,
+            Precondition(request.is_abandoned, body.history_id),
+            may_set_quotas=not request.principal.federation,
         )
-        _logger.info("phase_changed", federation=name, phase="active", is_rehearsal=body.is_rehearsal)
+        if not body.is_dry_run:
+            _logger.info("phase_changed", federation=name, phase="active", is_rehearsal=body.is_rehearsal)
         return create_json_response(result)
 
     @route(

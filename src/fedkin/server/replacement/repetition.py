@@ -32,6 +32,15 @@ class RollbackRepeater:
         self._context, self._admin = context, admin
         self._rollbacks = RollbackService(context, admin)
 
+    def check_request(
+        self, federation: Federation, archived: list[LoggedRollback], request: TakeOverRequest
+    ) -> None:
+        """Raise, before anything is changed, what `prepare_models` would for the present clients."""
+        _check_log(federation, request.rollback_log)
+        missing = list_missing_rollbacks(federation.lifecycle.rollback_log, archived, request.rollback_log)
+        if not federation.lifecycle.pending_rollback:
+            self._plan_steps(federation, missing, request)
+
     async def prepare_models(
         self,
         federation: Federation,
@@ -43,18 +52,10 @@ class RollbackRepeater:
 
         Raises `UnavailableError` while a rollback is unfinished. Another call continues.
         """
-        _check_log(federation, request.rollback_log)
         missing = list_missing_rollbacks(federation.lifecycle.rollback_log, archived, request.rollback_log)
         if missing or request.discards_training or self._has_discarded_training(federation):
             await self._wait_for_completion(federation.name)
-        repeated = [] if request.skips_rollbacks else missing
-        has_versions = self._context.state.cluster.level >= 2
-        versions = {each: scopes.find_versions(federation, each) for each in repeated if has_versions}
-        steps = _plan_repetitions(federation, repeated, versions)
-        if not self._has_discarded_training(federation):
-            _check_training_statement(
-                federation, request, {each.index for *_, group in steps for each in group}
-            )
+        steps, versions = self._plan_steps(federation, missing, request)
         for rollback, target, clients in steps:
             if target:
                 await self._roll_back(federation, target, clients, precondition, rollback.allows_expired)
@@ -70,6 +71,21 @@ class RollbackRepeater:
             await self._refuse_training(federation, federation.clients_by_index, precondition)
         elif request.discards_training:
             await self._start_rollback(federation, self._get_present(federation), True, precondition, False)
+
+    def _plan_steps(
+        self, federation: Federation, missing: list[LoggedRollback], request: TakeOverRequest
+    ) -> tuple[
+        list[tuple[LoggedRollback, RollbackTarget | None, list[Client]]], dict[LoggedRollback, dict[int, int]]
+    ]:
+        repeated = [] if request.skips_rollbacks else missing
+        has_versions = self._context.state.cluster.level >= 2
+        versions = {each: scopes.find_versions(federation, each) for each in repeated if has_versions}
+        steps = _plan_repetitions(federation, repeated, versions)
+        if not self._has_discarded_training(federation):
+            _check_training_statement(
+                federation, request, {each.index for *_, group in steps for each in group}
+            )
+        return steps, versions
 
     def _has_discarded_training(self, federation: Federation) -> bool:
         """Whether all clients were rolled back during the present suspension."""

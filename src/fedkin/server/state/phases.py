@@ -1,5 +1,7 @@
 """What a federation's phase permits, and the floor of the counters after a restore."""
 
+import re
+import secrets
 import time
 
 from fedkin.cluster.config import NodeConfig
@@ -8,6 +10,8 @@ from fedkin.protocol.errors import FederationMovedError, OverloadedError, Upload
 from fedkin.protocol.extensions import list_extensions
 from fedkin.protocol.messages import ArchiveState
 from fedkin.protocol.transfer import PhaseStatus
+
+_REHEARSAL_ORIGIN_PATTERN = re.compile(r"rehearsal([0-9a-f]{16})[0-9a-f]{32}")
 
 
 def get_time_ms() -> int:
@@ -52,12 +56,25 @@ def check_not_restoring(state: LedgerState, name: str, replaces_cluster: bool) -
         raise UploadRefusedError(f"federation {name!r} has not been restored in this cluster yet")
 
 
+def create_rehearsal_origin_id(federation: Federation) -> str:
+    """It holds the time of the last real credential. Backups and moves keep it, and so the mark."""
+    return f"rehearsal{federation.lifecycle.credential_time_ms:016x}{secrets.token_hex(16)}"
+
+
+def has_rehearsal_origin(origin_id: str) -> bool:
+    """False for a rehearsal that release 0.5.0 has started."""
+    return _REHEARSAL_ORIGIN_PATTERN.fullmatch(origin_id) is not None
+
+
 def check_rehearsal_token(federation: Federation, credential_time_ms: int) -> None:
     """A rehearsal has the real CA and tokens, so a real client can reach it at a former node's address.
 
     The error is retryable, so that such a client goes on to its next endpoint.
     """
-    if federation.lifecycle.is_rehearsal and credential_time_ms <= federation.lifecycle.counter_floor:
+    if not (lifecycle := federation.lifecycle).is_rehearsal:
+        return
+    match = _REHEARSAL_ORIGIN_PATTERN.fullmatch(lifecycle.origin_id)
+    if credential_time_ms <= (int(match[1], 16) if match else lifecycle.counter_floor):
         raise UploadRefusedError(
             f"federation {federation.name!r} is a rehearsal here, which accepts only the tokens that "
             "'fedkin client rotate' or 'enroll' has issued in it since its 'resume'"
@@ -84,7 +101,7 @@ def has_archive(config: NodeConfig, state: LedgerState) -> bool:
 def get_archive_state(config: NodeConfig, state: LedgerState, name: str) -> ArchiveState:
     """The federation may have been deleted."""
     lifecycle = federation.lifecycle if (federation := state.federations.get(name)) else None
-    if lifecycle and lifecycle.is_rehearsal:
+    if lifecycle and (lifecycle.is_rehearsal or has_rehearsal_origin(lifecycle.origin_id)):
         return "rehearsal"
     if not has_archive(config, state):
         return "none"

@@ -59,13 +59,13 @@ class LifecycleService:
             return (await self._take_over.resume_federation(name, request, precondition)).status
         floor = max(compute_counter_floor(), change.min_counter_floor)
         record = PhaseRecord(name, generation, change.phase, change.location, floor, change.is_pending)
-        if change.is_rehearsal:
-            if (
-                not federation
-                or change.phase != "active"
-                or not (status.phase == "importing" or federation.lifecycle.is_rehearsal)
-            ):
-                raise InvalidRequestError("is_rehearsal applies only to the activation of an import")
+        if change.is_rehearsal and (
+            not federation
+            or change.phase != "active"
+            or not (status.phase == "importing" or federation.lifecycle.is_rehearsal)
+        ):
+            raise InvalidRequestError("is_rehearsal applies only to the activation of an import")
+        if change.is_rehearsal or (change.phase, status.archive_state) == ("active", "rehearsal"):
             record = replace(record, rehearsal_origin_id=status.origin_id)
         await self._context.ledger.commit(_complete_record(record, federation) if federation else record)
         if change.phase == "suspended":  # So that another cluster can take the federation over next.

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import secrets
 from collections.abc import Mapping, Set
 from typing import NamedTuple
 
@@ -23,8 +22,8 @@ from fedkin.protocol.archive import (
     TakeOverResult,
     WriterProgress,
 )
-from fedkin.protocol.errors import ConfigurationError, ConflictError, UnavailableError
-from fedkin.protocol.take_over import check_statements, merge_settings
+from fedkin.protocol.errors import ConfigurationError, ConflictError, PermissionDeniedError, UnavailableError
+from fedkin.protocol.take_over import check_statements, list_changed_settings, merge_settings
 from fedkin.protocol.transfer import COUNTER_MARGIN, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
 from fedkin.server.archive.comparison import compare_with_chain, list_edited_settings
@@ -34,7 +33,14 @@ from fedkin.server.archive.writer import read_progress
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.replacement.repetition import RollbackRepeater
-from fedkin.server.state.phases import compute_counter_floor, create_phase_status, get_history_id, has_archive
+from fedkin.server.state.phases import (
+    compute_counter_floor,
+    create_phase_status,
+    create_rehearsal_origin_id,
+    get_history_id,
+    has_archive,
+    has_rehearsal_origin,
+)
 
 _ARCHIVE_TIMEOUT_S = 10.0
 
@@ -60,7 +66,7 @@ class TakeOverService:
         return (await self._create_plan(federation, is_rehearsal)).plan
 
     async def resume_federation(
-        self, name: str, request: TakeOverRequest, precondition: Precondition
+        self, name: str, request: TakeOverRequest, precondition: Precondition, *, may_set_quotas: bool = False
     ) -> TakeOverResult:
         """Every step can be repeated, and the federation serves only after the last one."""
         context, federation = self._context, await self._node.admin.read_federation(name)
@@ -70,7 +76,7 @@ class TakeOverService:
         if not is_resumed or (request.is_rehearsal and not lifecycle.is_rehearsal):
             history_id = get_history_id(context.config.cluster_id, context.state, federation)
             precondition = Precondition(precondition.is_abandoned, history_id, request.expected_generation)
-            await self._run_steps(name, request, precondition)
+            await self._run_steps(name, request, precondition, may_set_quotas)
         federation = context.registry.get_runtime(name).federation
         status = create_phase_status(context.config, context.state, federation)
         return TakeOverResult(status, self._node.credentials.list_dependent_ids(name))
@@ -107,11 +113,14 @@ class TakeOverService:
             )
         if plan.is_owner_running:  # Only this copy can be meant, and it has completed no change.
             return credential_time_ms
+        if later := plan.later_settings:  # An interrupted resumption may have repeated them.
+            differing_names = list_changed_settings(federation.settings, later)
+            setting_names = [each for each in setting_names if each in differing_names]
         if client_ids:
             reason = f"only this copy has the changes of {len(client_ids):,} clients, such as {client_ids[0]}"
         elif setting_names:
             reason = f"only this copy has the change of {', '.join(setting_names)}"
-        elif plan.head and plan.head.phase in ("active", "suspended"):
+        elif is_deletion and plan.head and plan.head.phase in ("active", "suspended"):
             reason = (
                 "this copy cannot record its deletion, so the continuous backup and the tokens would stay"
             )
@@ -122,9 +131,14 @@ class TakeOverService:
             f"First run 'fedkin federation resume {name}', or with --rehearsal if only this copy is meant"
         )
 
-    async def _run_steps(self, name: str, request: TakeOverRequest, precondition: Precondition) -> None:
+    async def _run_steps(
+        self, name: str, request: TakeOverRequest, precondition: Precondition, may_set_quotas: bool
+    ) -> None:
         federation = self._get_suspended_federation(name, precondition)
-        settings_generation = federation.settings_generation
+        settings, settings_generation = federation.settings, federation.settings_generation
+        lifecycle = federation.lifecycle
+        if has_rehearsal_origin(lifecycle.origin_id) and not lifecycle.is_rehearsal:
+            request = replace(request, is_rehearsal=True)
         plan, states, archived_override_ids, origin_id, _ = await self._create_plan(
             federation, request.is_rehearsal
         )
@@ -139,6 +153,16 @@ class TakeOverService:
                 )
         else:
             _check_not_owner(federation, plan, writer_id)
+        later_settings = merge_settings(settings, plan, request.later_settings)
+        quotas = {(each.share, each.max_storage_bytes) for each in (settings, later_settings)}
+        if len(quotas) > 1 and not (may_set_quotas or plan.later_settings):
+            raise PermissionDeniedError("share and max_storage_bytes need an owner of the whole cluster")
+        if later_settings != settings:
+            validate_settings(later_settings)
+        archived_rollbacks = plan.head.rollback_log if plan.head else []
+        self._repeater.check_request(federation, archived_rollbacks, request)
+        if request.is_dry_run:
+            return
         skipped_ids = set(request.skipped_erasure_ids)
         items = (
             (client_id, replace(state, erased_time_ms=0) if client_id in skipped_ids else state)
@@ -147,13 +171,10 @@ class TakeOverService:
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
             await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
         federation = self._get_suspended_federation(name, precondition)
-        settings = merge_settings(federation.settings, plan, request.later_settings)
-        if settings != federation.settings:
-            validate_settings(settings)
+        if later_settings != settings:
             await self._node.admin.commit_record(
-                SettingsRecord(name, settings_generation, settings, federation.lifecycle.history_key)
+                SettingsRecord(name, settings_generation, later_settings, federation.lifecycle.history_key)
             )
-        archived_rollbacks = plan.head.rollback_log if plan.head else []
         await self._repeater.prepare_models(federation, archived_rollbacks, request, precondition)
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
@@ -167,7 +188,7 @@ class TakeOverService:
                 None,
                 floor,
                 history=lifecycle.history_key,
-                rehearsal_origin_id=secrets.token_hex(16) if request.is_rehearsal else "",
+                rehearsal_origin_id=create_rehearsal_origin_id(federation) if request.is_rehearsal else "",
             )
         )
 

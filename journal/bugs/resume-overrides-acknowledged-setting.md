@@ -1,0 +1,13 @@
+# `resume` overrides a setting that was set to the backup's value
+
+**Found by** an independent tester (a model) who read the fixes of restores and tried to break them.
+
+**Symptom.** `configure` between `restore` and `resume` exited with 0, and `resume` applied the archive's later value.
+
+**Cause.** A change during the suspension is recognized by its value, since the ledger does not record the names that were set.
+
+**Fix.** The command now fails, and says to repeat the change after `resume`.
+
+**Test.** `test_setting_that_the_resumption_would_override_is_not_acknowledged` in `tests/transfer/test_suspended_copies.py`.
+
+**Limit.** The later value is in effect until then, and plain HTTP gets no such error. Recording the names needs a change of the ledger's state.
