@@ -348,3 +348,12 @@ def test_no_statement_is_needed_where_no_other_cluster_can_serve(first, second, 
     second.admin.wait_for_archive(name, invalidates_tokens=True)
     plan = first.admin.get_take_over_plan(name, checks_owner=False)
     assert (plan.head.phase, plan.other_owner) == ("moved", "")
+
+
+@pytest.mark.parametrize("first_option", ["--keep-training", "--discard-training"])
+def test_second_resumption_reports_discarded_training_only_if_it_was(first_option, first, name, path):
+    transfer.restore_federation(first.admin, path, replaces=True)
+    run_command(first, "federation", "resume", name, "--confirm", name, first_option)
+    arguments = "federation", "resume", name, "--confirm", name, "--discard-training"
+    output = run_command(first, *arguments, exit_code=first_option == "--keep-training")
+    assert ("federation rollback" in output) == (first_option == "--keep-training")

@@ -193,6 +193,13 @@ class Resumption:
             raise ConflictError(
                 f"federation {self.name!r} is {status.phase} here, and is no rehearsal: check the admin file"
             )
+        if self.discards_training and all(
+            each.history_id != status.history_id for each in status.rollback_log
+        ):
+            raise ConflictError(
+                f"federation {self.name!r} is {status.phase} already, and has discarded no training: run "
+                "'fedkin federation rollback' to the time of its resumption"
+            )
         if self.change_logs:
             local, clients = LocalChanges(), self.admin.list_clients(self.name)
             add_logged_changes(
