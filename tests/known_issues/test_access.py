@@ -16,16 +16,30 @@ from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.transfer.commands import resume_federation, run_command
 
 
+def rotate_as_operator(cluster, path):
+    """Return client a, with a token that the named token helpdesk has issued."""
+    create_federation(cluster)
+    run_command(cluster, "token", "create", "helpdesk", "--role", "operator", "--output", path)
+    with AdminClient(cluster.endpoints, tomllib.loads(path.read_text())["admin_token"]) as operator:
+        return RawClient(
+            cluster, operator.rotate_client("chain", "a").token, "/v1/federations/chain/clients/a"
+        )
+
+
 @mark_known_issue("a rotation gives the operator the client's new token")
 def test_operator_cannot_read_parameters_through_a_rotation(tmp_path):
     with LocalCluster(1) as cluster:
-        create_federation(cluster)
-        path = tmp_path / "operator.toml"
-        run_command(cluster, "token", "create", "helpdesk", "--role", "operator", "--output", path)
-        with AdminClient(cluster.endpoints, tomllib.loads(path.read_text())["admin_token"]) as operator:
-            token = operator.rotate_client("chain", "a").token
-        response = RawClient(cluster, token, "/v1/federations/chain/clients/a").send("GET", "/model")
+        response = rotate_as_operator(cluster, tmp_path / "operator.toml").send("GET", "/model")
         check_behavior(response.status != 200, "an operator has downloaded a model")
+
+
+@mark_known_issue("a client's token does not record who has issued it")
+def test_revocation_of_a_named_token_ends_the_client_tokens_that_it_has_issued(tmp_path):
+    with LocalCluster(1) as cluster:
+        client = rotate_as_operator(cluster, tmp_path / "operator.toml")
+        assert client.send("GET").status == 200
+        run_command(cluster, "token", "revoke", "helpdesk")
+        check_behavior(client.send("GET").status == 401, "the revoked operator still acts as the client")
 
 
 @mark_known_issue("no saved state has the renewal")

@@ -7,13 +7,18 @@ import numpy as np
 import pytest
 
 from fedkin import ConfigurationError
+from fedkin.forecast.features import FeatureTable
+from fedkin.forecast.inputs import INPUT_SLICES
+from fedkin.forecast.model import LINEAR_NAMES, forecast_demand
+from fedkin.forecast.pooling.tables import OFFER_VOTES_NAME
 from fedkin.forecast.sales import read_sales
 from tests.forecast.answers import inspect_file
 from tests.forecast.test_blocks import UNSEEN_BOUNDARIES
 from tests.forecast.test_known_demand import PRODUCTS, Scenario, compute_order
 from tests.forecast.test_ordering import train_and_forecast
-from tests.forecast.test_pooling import create_history
+from tests.forecast.test_pooling import INITIAL_PARAMETERS, blend_tables, create_history
 from tests.forecast.test_row_meaning import write_export
+from tests.forecast.test_stated_facts import compute_bundle_lift_ratios
 from tests.known_issues.marks import check_behavior, mark_known_issue
 
 __all__ = ["write_export"]
@@ -102,3 +107,27 @@ def test_read_sales_does_not_guess_the_meaning_of_weekly_dates(write_export):
     assert "--week-date" in inspect_file(path).output
     with contextlib.suppress(ConfigurationError):
         check_behavior(not read_sales(path).rows.height, "the dates are read without week_date")
+
+
+@mark_known_issue("the votes that widen the bound are parameters, which a client can forge")
+def test_forged_votes_do_not_multiply_an_order_under_an_offer():
+    """The stores' lift is 1.2. The forged model has the votes of a lift of 4, and a false effect."""
+    promotions = np.random.default_rng(0).random((112, 8)) < 0.2
+    blend, forged = (
+        blend_tables(
+            [create_history(500 * lift**promotions, seed, promotions=promotions) for seed in range(3)]
+        )
+        for lift in (1.2, 4)
+    )
+    blend[OFFER_VOTES_NAME] = forged[OFFER_VOTES_NAME]
+    blend[LINEAR_NAMES[0]][INPUT_SLICES["undetermined_promotion"]] = 3
+    planned = np.arange(119)[:, None].repeat(8, axis=1) >= 112
+    table = FeatureTable(create_history(np.full((112, 8), 500), 9, promotions=planned))
+    order, own_order = (forecast_demand(each, table, 7)[:, 0].sum() for each in (blend, INITIAL_PARAMETERS))
+    check_behavior(order < 2 * own_order, f"the order is {order / own_order:.1f} times the store's own")
+
+
+@mark_known_issue("an export without rows of 0 units does not show the promoted days")
+def test_lift_of_one_day_promotions_with_pairs_is_right_without_a_calendar():
+    ratio, _ = compute_bundle_lift_ratios(2, 150, 12)
+    check_behavior(ratio < 1.5, f"the lift is {ratio:.1f} times the true one")
