@@ -52,6 +52,12 @@ def flip_bit(path, offset=-1):
     path.write_bytes(content)
 
 
+def make_unreadable(path):
+    """The object stays listed, and each read fails with ELOOP, even for root."""
+    (link_path := path.with_name(".link")).symlink_to(path.name)
+    link_path.replace(path)
+
+
 @dataclass
 class Fleet:
     """The clients of the federation `chain`, and what the cluster has acknowledged to them."""

@@ -14,6 +14,7 @@ from tests.archive.backup_checks import (
     create_cluster,
     flip_bit,
     has_fault_fired,
+    make_unreadable,
     restore_archive,
     restore_rehearsal,
     set_faults,
@@ -244,3 +245,36 @@ draft.Draft.copy_page = copy_page
     with create_cluster(archive) as rehearsal:
         restore_rehearsal(rehearsal)
         fleet.check_rows(rehearsal)
+
+
+@pytest.mark.parametrize("reader", ["scrub", "compaction"])
+def test_unreadable_segment_stops_no_backup_and_is_replaced(tmp_path, reader):
+    patch = "from fedkin.server.backup import scrub; scrub.SCRUB_INTERVAL_S = 1" * (reader == "scrub")
+    with create_cluster(archive := tmp_path / "archive", patch=patch) as cluster:
+        fleet = Fleet.create(cluster, upload_retention_s=3600)
+        wait_for_backup(cluster)
+        make_unreadable(path := list_objects(archive, "segment")[0])
+        if reader == "compaction":
+            cluster.admin.erase_client("chain", "c", confirm="c")
+        fleet.sync_clients(cluster, "a")
+        wait_until(lambda: not path.is_symlink(), "the object is replaced")
+        wait_for_backup(cluster)
+        assert "backup_damaged" in cluster.get_log_path(0).read_text()
+    with create_cluster(archive) as rehearsal:
+        restore_rehearsal(rehearsal)
+        fleet.check_rows(rehearsal, [("a", 1), ("b", 1), ("a", 2)] if reader == "compaction" else None)
+
+
+def test_backup_advances_while_its_scrub_fails(tmp_path):
+    patch = """
+from fedkin.server.backup import scrub, writer
+scrub.SCRUB_INTERVAL_S, writer._MAX_READ_FAILURE_COUNT = 0, 10**9
+"""
+    with create_cluster(archive := tmp_path / "archive", patch=patch) as cluster:
+        fleet = Fleet.create(cluster)
+        wait_for_backup(cluster)
+        make_unreadable(list_objects(archive, "definition")[0])
+        wait_until(lambda: "symbolic links" in cluster.get_log_path(0).read_text(), "the scrub has failed")
+        fleet.sync_clients(cluster, "a")
+        wait_for_backup(cluster)
+        assert "backup_damaged" not in cluster.get_log_path(0).read_text()

@@ -151,3 +151,70 @@ def test_replacement_by_the_same_file_imports_it_again(tmp_path):
             run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
             history_ids.add(cluster.admin.get_phase("chain").history_id)
         assert len(history_ids) == 2
+
+
+def test_earlier_claim_replaces_nothing_while_the_first_manifest_is_pending(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        fleet = Fleet.create(cluster)
+        suspend_federation(cluster, "chain")
+        wait_for_backup(cluster)
+        set_faults(archive, kind="error", method="write_stream", suffix="", count=10**9)
+        resume_federation(cluster, "chain")
+        fleet.sync_clients(cluster, "a")
+        cluster.stop_node(0)
+        cluster.start_node(0)
+        assert "--accept-missing" in restore_archive(cluster, "--replace", exit_code=1)
+        fleet.check_rows(cluster)
+
+
+@pytest.mark.parametrize("cause", ["resume", "damage"])
+def test_restart_does_not_reset_the_lag_of_a_backup_without_a_manifest(tmp_path, cause):
+    def get_lag_s():
+        return get_cluster_status(cluster)["archive"]["backup_lags_s"]["chain"]
+
+    patch = "from fedkin.server.backup import scrub; scrub.SCRUB_INTERVAL_S = 1"
+    with create_cluster(archive := tmp_path / "archive", patch=patch) as cluster:
+        Fleet.create(cluster)
+        wait_for_backup(cluster)
+        set_faults(archive, kind="error", method="write_stream", suffix="", count=10**9)
+        if cause == "resume":
+            suspend_federation(cluster, "chain")
+            resume_federation(cluster, "chain")
+        else:
+            flip_bit(list_objects(archive, "definition")[0])
+            wait_until(lambda: has_logged(cluster, "backup_damaged"), "the damage is found")
+        wait_until(lambda: get_lag_s() > 20, "it lags", 60)
+        cluster.stop_node(0)
+        cluster.start_node(0)
+        assert get_lag_s() > 10  # The ledger's time marks are a few seconds apart.
+
+
+def keep_backup(cluster, file_path):
+    """Restore an older file, so that the continuous backup with the second upload of `a` is kept."""
+    fleet = Fleet.create(cluster)
+    run_command(cluster, "federation", "backup", "chain", file_path)
+    sync_in_steps(cluster, fleet, "a")
+    run_command(cluster, "federation", "restore", file_path, "--replace")
+    resume_federation(cluster, "chain")
+    wait_until(lambda: has_logged(cluster, "backup_kept"), "the backup is judged")
+    return fleet
+
+
+def test_kept_backup_replaces_nothing_if_the_current_one_has_lost_its_manifests(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        sync_in_steps(cluster, fleet := keep_backup(cluster, tmp_path / "file"), "b")
+        set_faults(archive, kind="error", method="write_stream", suffix="", count=10**9)
+        for path in max((archive / "backups").iterdir()).glob("*.manifest"):
+            path.unlink()
+        assert "--accept-missing" in restore_archive(cluster, "--replace", exit_code=1)
+        fleet.check_rows(cluster, [("b", 2)])
+
+
+def test_erasure_removes_the_partial_objects_of_a_kept_backup(tmp_path):
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        fleet = keep_backup(cluster, tmp_path / "file")
+        path = min((archive / "backups").iterdir()) / ".interrupted.segment.0.tmp"
+        path.write_bytes(fleet.create_body("a", 3))
+        cluster.admin.erase_client("chain", "a", confirm="a")
+        wait_until(lambda: not path.exists(), "the partial object is deleted")
+        assert count_backups(archive) == 2

@@ -4,6 +4,7 @@ import time
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.archive_state import Chain
+from fedkin.ledger.rules.ages import find_age, list_position_ages
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
 from fedkin.server.state.context import NodeContext
@@ -36,6 +37,15 @@ def get_change_key(state: LedgerState, federation: Federation) -> tuple[int, ...
     )
 
 
+def _estimate_lag_s(state: LedgerState, federation: Federation) -> float:
+    """For a backup without a usable manifest. It needs only the ledger, so a restart does not reset it."""
+    lifecycle = federation.lifecycle
+    if lifecycle.chain and (backup := lifecycle.chain.backup):
+        return time.time() - backup.time_s if backup.is_damaged else 0.0
+    position = lifecycle.changed_position
+    return find_age(list_position_ages(state.cluster), position) if position else 0.0
+
+
 class BackupLags:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
@@ -59,8 +69,8 @@ class BackupLags:
                 is_current = backup.change_key == get_change_key(state, federation)
                 times_s[name] = now_s - _MIN_LAG_S if is_current else min(backup.time_s, now_s - _MIN_LAG_S)
             elif not (backup and backup.is_verified) or backup.is_damaged:
-                times_s[name] = self._current_times_s.get(
-                    name, now_s - self._context.config.archive_interval_s
+                times_s[name] = self._current_times_s.get(name) or now_s - max(
+                    _estimate_lag_s(state, federation), self._context.config.archive_interval_s
                 )
             elif backup.change_key == get_change_key(state, federation):
                 times_s[name] = now_s

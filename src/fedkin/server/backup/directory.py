@@ -41,6 +41,14 @@ class MissingObjectError(ArchiveContentError):
     """A later manifest may have replaced the object."""
 
 
+class UnreadableObjectError(ObjectStoreError):
+    """All attempts to read `key` have failed. The cause can be that object, or the whole store."""
+
+    def __init__(self, key: str, cause: ObjectStoreError) -> None:
+        super().__init__(f"{cause} (object {key})")
+        self.key = key
+
+
 async def retry_call(call: Callable[[], Awaitable[T]], error_type: type[Exception] = ObjectStoreError) -> T:
     for delay_s in _RETRY_DELAYS_S:
         with suppress(error_type):
@@ -153,7 +161,11 @@ class BackupDirectory:
 
     async def _read_bytes(self, name: str, read: Callable[[str], Awaitable[bytes | None]]) -> bytes:
         key = f"{self._prefix}/{name}"
-        if (content := await _send_request("read", lambda: read(key))) is None:
+        try:
+            content = await _send_request("read", lambda: read(key))
+        except ObjectStoreError as error:
+            raise UnreadableObjectError(key, error) from error
+        if content is None:
             await self.check_identity()
             raise MissingObjectError(f"the archive {self._store.url} lacks the object {key}")
         return content

@@ -26,6 +26,7 @@ async def erase_clients(
     slots: asyncio.Semaphore,
 ) -> None:
     """Several nodes may run it at once: only one can create the successor of a manifest."""
+    await directory.remove_partial_objects()
     rows = (await read_client_rows(directory, manifest)).rows
     clients = await asyncio.to_thread(lambda: list(map(CLIENT_DECODER.decode, rows.values())))
     erased = [each for each in clients if _lacks_erasure(federation, each)]

@@ -13,6 +13,7 @@ from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportSummary, Omiss
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, list_backups
 from fedkin.server.backup.formats import BackupId, Manifest, get_object_number
+from fedkin.server.backup.predecessors import find_source_backup
 from fedkin.server.backup.restore_source import find_omissions
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
@@ -56,7 +57,7 @@ class RestoreStarter:
                 _check_same_import(old, source_id, manifest)
                 return True
             if not accepts_missing:
-                self._check_current(old, backup_id, manifest)
+                self._check_current(old, backup_id, manifest, skipped_count)
         # Before level 2 the ledger cannot record an omission, so `resume` could not refuse it.
         if (old or state.cluster.level < 2) and not accepts_missing:
             if (omissions := await self._wait_for_check(directory, timeout_s)) is None:
@@ -65,7 +66,8 @@ class RestoreStarter:
                 texts = "; ".join(each.description for each in omissions[:_MAX_LISTED_OMISSION_COUNT])
                 raise _create_refusal(name, f"its backup is damaged or incomplete, and lacks: {texts}")
             if old := self._context.state.federations.get(name):
-                self._check_current(old, backup_id, await directory.find_latest_manifest() or manifest)
+                manifest = await directory.find_latest_manifest() or manifest
+                self._check_current(old, backup_id, manifest, skipped_count)
         definition = replace(definition, name=name, source_id=source_id, base=None)
         await Importer(self._node).start_import(definition, replaced_history_id, precondition)
         return True
@@ -102,12 +104,21 @@ class RestoreStarter:
             )
         raise NotFoundError(f"the archive {self._store.url} has no backup of federation {name!r}")
 
-    def _check_current(self, federation: Federation, backup_id: BackupId, manifest: Manifest) -> None:
+    def _check_current(
+        self, federation: Federation, backup_id: BackupId, manifest: Manifest, skipped_count: int
+    ) -> None:
         """Raise if the deletion of `federation` would lose more than the loss of the site may."""
         name, chain = federation.name, federation.lifecycle.chain
         if (lag_s := self._node.archive.backup_lags.update_lags().get(name, 0.0)) > MAX_BACKUP_LAG_S:
             raise _create_refusal(name, f"its backup lacks the last {lag_s:.0f} s")
-        if not (chain and (progress := chain.backup)):
+        if not chain:
+            return
+        is_earlier = backup_id.origin_id == chain.origin_id and backup_id.claim_index < chain.first_index
+        if is_earlier and not skipped_count and not self._has_same_uploads(federation, backup_id, manifest):
+            raise _create_refusal(
+                name, "its current backup has no manifest, and the previous one has other uploads"
+            )
+        if not (progress := chain.backup):
             return
         if progress.is_damaged or not progress.is_verified:
             raise _create_refusal(name, "its backup is damaged or unchecked, and the nodes are rewriting it")
@@ -116,6 +127,15 @@ class RestoreStarter:
         is_old = time.time() - progress.time_s > MAX_BACKUP_LAG_S
         if backup_id.claim_index == chain.first_index and is_behind and is_old:
             raise _create_refusal(name, f"its backup lacks the manifest {progress.manifest_name}")
+
+    def _has_same_uploads(self, federation: Federation, backup_id: BackupId, manifest: Manifest) -> bool:
+        """Equal counts prove it only if `federation` has written that backup, or was restored from it."""
+        history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
+        return bool(
+            (manifest.history_id == history_id or find_source_backup(federation) == backup_id)
+            and manifest.summary
+            and manifest.summary.upload_count == federation.table.upload_count
+        )
 
     async def _wait_for_check(
         self, directory: BackupDirectory, timeout_s: float | None

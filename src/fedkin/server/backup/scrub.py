@@ -20,7 +20,7 @@ def is_scrub_due(manifest: Manifest, clock_s: float) -> bool:
 async def scrub_objects(
     directory: BackupDirectory, manifest: Manifest, clock_s: float, deadline: float
 ) -> None:
-    """Advance the scrub in `manifest` until the monotonic `deadline`. Raises `ArchiveContentError`."""
+    """Advance the scrub in `manifest` until the monotonic `deadline`. It stays valid after an error."""
     segments = {each.name: each for each in manifest.list_segments()}
     names = sorted(manifest.list_object_names())
     cursor = manifest.scrub or ScrubCursor(clock_s, get_object_number(names[-1]))
@@ -34,7 +34,7 @@ async def scrub_objects(
             await directory.read_value(
                 name, ClientPage if name in manifest.client_names else ExportDefinition
             )
+        manifest.scrub = replace(cursor, checked_name=name)
         if time.monotonic() > deadline:
-            manifest.scrub = replace(cursor, checked_name=name)
             return
     manifest.checked_at_s, manifest.scrub = cursor.started_at_s, None

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import time
+from collections import Counter
 from contextlib import suppress
 
 import numpy as np
@@ -22,7 +23,7 @@ from fedkin.server.archive.backup_lag import get_backup_chain, get_backup_interv
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.compaction import CompactionPolicy
-from fedkin.server.backup.directory import BackupDirectory, MissingObjectError
+from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, UnreadableObjectError
 from fedkin.server.backup.draft import Draft, list_rewrites
 from fedkin.server.backup.formats import BackupId, ClientPage, Manifest, get_object_number
 from fedkin.server.backup.scrub import is_scrub_due, scrub_objects
@@ -34,6 +35,8 @@ _MAX_ROWS_PER_CLIENT = 4
 _MIN_CLIENT_OBJECT_COUNT = 32
 _CLIENTS_PER_OBJECT = 16
 """With the two numbers above, it bounds the superseded client rows and their objects."""
+_MAX_READ_FAILURE_COUNT = 3
+"""An object counts as damaged after this many steps that read the archive's identity, but not the object."""
 
 _logger = structlog.get_logger()
 
@@ -56,6 +59,8 @@ class BackupWriter:
         """Set only after a step that has ended without an error."""
         self._abandoned_names: set[str] = set()
         """What failed steps have written for manifests that were never sent to the ledger."""
+        self._read_failure_counts = Counter[str]()
+        """By object key, since the last maintenance without such a failure."""
         self._needs_listing = True
         self._idle_key: tuple[object, ...] = ()
 
@@ -101,6 +106,9 @@ class BackupWriter:
                 await self._delete_abandoned_objects()
             if isinstance(error, _OvertakenError):
                 return False
+            # No new backup can start while the confirmed manifest is unreadable.
+            if isinstance(error, UnreadableObjectError) and manifest and self._count_read_failure(error):
+                return await self._report_damage(progress, error)
             if not isinstance(error, ArchiveContentError):
                 raise
             return await self._report_damage(progress, error)
@@ -131,7 +139,12 @@ class BackupWriter:
             or await self._has_maintenance(manifest)
         )
 
-    async def _report_damage(self, progress: BackupProgress | None, error: ArchiveContentError) -> bool:
+    def _count_read_failure(self, error: UnreadableObjectError) -> bool:
+        """Return whether the object now counts as damaged."""
+        self._read_failure_counts[error.key] += 1
+        return self._read_failure_counts[error.key] >= _MAX_READ_FAILURE_COUNT
+
+    async def _report_damage(self, progress: BackupProgress | None, error: Exception) -> bool:
         """Make the status show the damage, and the next step start a backup that replaces all objects."""
         await self._context.ledger.wait_until_current()
         if progress != self._get_federation()[1].backup:  # Another node has replaced the object.
@@ -199,15 +212,28 @@ class BackupWriter:
             or await list_rewrites(manifest, self._create_policy(manifest))
         )
 
+    async def _advance_scrub(self, manifest: Manifest) -> bool:
+        """Return False if a read has failed. The step continues, and the next one repeats that read."""
+        if is_scrub_due(manifest, clock_s := self._context.state.cluster.clock_s):
+            try:
+                async with self._slots:
+                    await scrub_objects(
+                        self._directory, manifest, clock_s, time.monotonic() + self._interval_s / 4
+                    )
+            except UnreadableObjectError as error:
+                if self._count_read_failure(error):
+                    raise
+                _logger.warning("backup_scrub_delayed", federation=self._id.federation, cause=str(error))
+                return False
+        return True
+
     async def _run_maintenance(self, draft: Draft, *, needs_all_clients: bool) -> None:
         manifest, federation = draft.manifest, self._get_federation()[0]
-        if is_scrub_due(manifest, clock_s := self._context.state.cluster.clock_s):
-            async with self._slots:
-                await scrub_objects(
-                    self._directory, manifest, clock_s, time.monotonic() + self._interval_s / 4
-                )
+        has_scrub_succeeded = await self._advance_scrub(manifest)
         deadline = time.monotonic() + self._interval_s / 2
         await draft.compact_segments(self._create_policy(manifest), deadline)
+        if has_scrub_succeeded:
+            self._read_failure_counts.clear()
         while manifest.backfill_cursor and not federation.lifecycle.pending_backfill:
             await draft.copy_backfill_page(manifest.backfill_cursor)
             if time.monotonic() > deadline:
