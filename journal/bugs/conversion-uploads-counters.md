@@ -8,4 +8,6 @@
 
 **Fix.** It omits integers that are named as counters, and the client sends zeros for those that an existing federation has. Zeros in the conversion would have reset the module's counter at each load. The cost: a module with its own counter needs `strict=False`. A float counter looks like a trained scalar there, and only the adapters omit it.
 
+**Correction.** This [reset programs' own counters](conversion-resets-counters.md), so only `num_batches_tracked` is omitted now.
+
 **Test.** `test_converted_state_dict_uploads_no_counter`.

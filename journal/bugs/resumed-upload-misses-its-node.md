@@ -6,6 +6,6 @@
 
 **Cause.** Only one node has the start, and the client asked once.
 
-**Fix.** The client asks on up to 16 new connections, and continues on the one that has it. Affinity by source address would have helped only the shipped configuration. The cost is those handshakes, all 16 if the start is lost. A proxy that balances each request, not each connection, can still send the rest elsewhere.
+**Fix.** The client asks on up to 16 new connections, and continues on the one that has it. Affinity by source address would have helped only the shipped configuration. The cost is those handshakes, which a [timeout](prefix-search-delays-failover.md) now bounds. A proxy that balances each request, not each connection, can still send the rest elsewhere.
 
 **Test.** `test_upload_behind_a_round_robin_balancer_returns_to_the_node_with_its_start`.

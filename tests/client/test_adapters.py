@@ -121,3 +121,30 @@ def test_jax_tree_keeps_its_structure_and_dtypes(single_node, create_federation)
     )
     with pytest.raises(ConfigurationError, match="'extra' is float32"):
         jax_adapter.JaxAdapter(federation.create_client(), tree | {"extra": jnp.ones(1)}).get_parameters()
+
+
+def test_conversions_preserve_a_programs_counters_across_a_restart(torch, single_node, create_federation):
+    from fedkin.client.pytorch.conversion import convert_to_parameters, convert_to_state_dict, copy_to_arrays
+
+    module = torch.nn.BatchNorm1d(4)
+    module.register_buffer("global_step", torch.tensor(0))
+    client = create_federation(single_node, copy_to_arrays(module.state_dict())).create_client()
+    module(torch.randn(8, 4))
+    module.global_step += 10
+    client.sync(convert_to_parameters(module.state_dict()))
+    module.global_step.zero_()
+    module.load_state_dict(convert_to_state_dict(client.get_model().parameters))
+    assert (module.global_step, module.num_batches_tracked) == (10, 1)
+
+
+def test_fit_continues_from_a_head_that_was_stored_with_a_counter(torch, single_node, create_federation):
+    from fedkin.client.pytorch.conversion import convert_to_parameters, copy_to_arrays
+
+    def train(parameters, row_indexes):
+        return parameters | {"head.bias": parameters["head.bias"] + 1}
+
+    head = torch.nn.BatchNorm1d(4).state_dict(prefix="head.")
+    client = create_federation(single_node, {"weight": np.zeros(4, np.float32)}).create_client()
+    for convert in (copy_to_arrays, convert_to_parameters):  # The first is the conversion of 0.5.0.
+        model = client.fit(train, lambda *_: 1.0, 8, local_parameters=convert(head))
+    assert model.parameters["head.bias"].tolist() == [2] * 4

@@ -341,3 +341,27 @@ async def test_busy_node_declines_differences_before_it_blends_a_base():
     with pytest.raises(DifferenceDeclinedError, match="this node is busy"):
         await loader.load_base(create_request("first", "fedkin-difference"), None)
     assert blended_federations == ["first"]
+
+
+async def test_search_for_a_lost_prefix_ends_after_its_timeout():
+    body, methods = draw_parameters(1)["weights"].tobytes()[:60_000], []
+
+    async def handle_connection(reader, writer):
+        while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"GET"):
+            is_query = b"/partial" in head
+            methods.extend(["GET"] * is_query)
+            await asyncio.sleep(0.5 * is_query)
+            writer.write(create_response(200, json.dumps({"offset": 0, "digest": ""}).encode()))
+        methods.append("PUT")
+        writer.write(CONTINUE)
+        await reader.readexactly(len(body))
+        if len(methods) == 1:
+            writer.transport.abort()
+        else:
+            writer.write(OK)
+
+    async with serve_connections(handle_connection) as url:
+        request = Request("PUT", "/uploads/1", [body], is_resumable=True)
+        await send_transport_request([url], request, timeout_s=60)
+    assert (methods[0], methods[-1]) == ("PUT", "PUT")
+    assert 1 < methods.count("GET") < 16

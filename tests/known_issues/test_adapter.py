@@ -4,13 +4,14 @@ import contextlib
 
 import pytest
 
-from fedkin import ConfigurationError
+from fedkin import ConfigurationError, KeyConflictError
 from tests.client.fixtures import create_federation, single_node
 from tests.client.torch_modules import nn, torch
 from tests.known_issues.marks import check_behavior, mark_known_issue
 
 # isort: split
 from fedkin.client.pytorch import TorchAdapter, convert_to_parameters, export_parameters
+from fedkin.client.pytorch.conversion import copy_to_arrays
 
 __all__ = ["create_federation", "single_node"]
 
@@ -127,3 +128,41 @@ def test_opacus_accountant_counts_only_the_uploaded_pass(single_node, create_fed
     )
     step_count = sum(count for _, _, count in engine.accountant.history)
     check_behavior(step_count == 1, f"the accountant has {step_count} steps, expected 1")
+
+
+@mark_known_issue("without an adapter, the federation may have the only saved copy of the counter")
+def test_conversion_omits_an_integer_counter():
+    (module := create_module()).register_buffer("sample_count", torch.tensor(1234))
+    parameters = convert_to_parameters(module.state_dict())
+    check_behavior("sample_count" not in parameters, "the sample count would be uploaded")
+
+
+@mark_known_issue("the digest of the earlier upload includes num_batches_tracked")
+def test_converted_sync_of_an_earlier_release_can_be_repeated(single_node, create_federation):
+    module = nn.BatchNorm1d(4)
+    client = create_federation(single_node, copy_to_arrays(module.state_dict())).create_client(timeout_s=60)
+    module(torch.eye(4))
+    client.sync(copy_to_arrays(module.state_dict()), key=1)  # The conversion of 0.5.0.
+    try:
+        client.sync(convert_to_parameters(module.state_dict()), key=1)
+    except KeyConflictError as error:
+        check_behavior(False, str(error))
+
+
+@mark_known_issue("validation continues the schedule from the end of the uploaded pass")
+def test_last_pass_of_a_finite_schedule_is_validated(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(module := create_module()))
+    optimizer = torch.optim.SGD(module.parameters(), 0.1)
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.1, total_steps=4)
+
+    def train(module, row_indexes):
+        for _ in range(4):
+            optimizer.step()
+            scheduler.step()
+
+    adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
+    try:
+        adapter.fit(train, lambda *_: 1.0, 20)
+    except ValueError as error:
+        check_behavior("Tried to step" not in str(error), str(error))
+        raise

@@ -14,18 +14,21 @@ _COUNTER_NAME = re.compile(
 )
 
 
-def is_named_counter(name: str, dtype: np.dtype) -> bool:
-    """Whether a tensor is a counter, for a caller that cannot tell trained tensors from buffers."""
-    return dtype.kind in "iu" and _COUNTER_NAME.search(name) is not None
+def is_batch_counter(name: str, dtype: np.dtype) -> bool:
+    """Whether a tensor is PyTorch's `num_batches_tracked`, which `load_state_dict` does not require.
+
+    Without an adapter, the federation may have the only saved copy of any other counter.
+    """
+    return dtype.kind in "iu" and name.rpartition(".")[2] == "num_batches_tracked"
 
 
 def add_omitted_counters(parameters: Parameters, tensors: Sequence[TensorSpec]) -> Parameters:
-    """Return `parameters` with zeros for the federation's counters, if it lacks nothing else of `tensors`."""
+    """Return `parameters` with zeros for the batch counters of `tensors`, if it lacks no other tensor."""
     shapes = {tensor.name: tensor.shape for tensor in tensors}
     counters = {
         tensor.name: np.zeros(tensor.shape, DTYPES[tensor.dtype])
         for tensor in tensors
-        if tensor.name not in parameters and is_named_counter(tensor.name, DTYPES[tensor.dtype])
+        if tensor.name not in parameters and is_batch_counter(tensor.name, DTYPES[tensor.dtype])
     }
     is_complete = counters and shapes == {
         name: array.shape for name, array in (parameters | counters).items()

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedkin.client.counters import is_batch_counter
 from fedkin.client.http.call import MAX_TIMEOUT_FACTOR
 from fedkin.client.model import Model
 from fedkin.client.parameters import convert_to_arrays, describe_tensors
@@ -26,7 +27,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.schema import Parameters, Schema, compute_digest
+from fedkin.protocol.schema import DTYPES, Parameters, Schema, compute_digest
 from fedkin.protocol.shapes import fill_parameters
 
 
@@ -210,7 +211,12 @@ class FitCall:
             self._header, models = read_state(self._path)
         tensors = model.parameters | self._local
         # The other stored tensors are the federation's, in any of its shapes.
-        stored_local = {each for each in self._header.tensors if each.name in self._header.local_names}
+        # Up to 0.5.0, `convert_to_parameters` also returned batch counters.
+        stored_local = {
+            each
+            for each in self._header.tensors
+            if each.name in self._header.local_names and not is_batch_counter(each.name, DTYPES[each.dtype])
+        }
         if models and not stored_local <= set(describe_tensors(tensors)):
             raise ConfigurationError(
                 f"{self._path} has other tensors than the federation and local_parameters. Pass the earlier "

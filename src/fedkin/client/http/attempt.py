@@ -152,5 +152,6 @@ class Attempt:
             or request.size_bytes < MIN_RESUMED_BODY_BYTES
         ):
             return False
+        self.resumption.upload_duration_s += time.monotonic() - self.started_at
         has_progressed = self.resumption.record_upload(self.endpoint.url, self.upload_offset)
         return has_progressed and (not is_answered or time.monotonic() > self.started_at + MIN_SLOW_BODY_S)

@@ -35,6 +35,8 @@ from fedkin.protocol.schema import compute_digest
 MAX_RETRY_AFTER_S = 60.0
 MAX_PREFIX_QUERY_COUNT = 16
 """Of new connections through a load balancer, to reach the node that has the start of a body."""
+MIN_PREFIX_SEARCH_TIMEOUT_S = 2.0
+"""Beyond this, the queries end once they have taken as long as the interrupted uploads."""
 _DECLINING_STATUSES = (400, 403, 415, 501)
 """A node declines a difference with 415. Earlier releases and proxies use the others."""
 
@@ -88,13 +90,14 @@ async def _omit_received_prefix(
     # Other nodes may have the shorter starts of earlier attempts.
     min_offset = max(1, attempt.resumption.upload_offsets[attempt.endpoint.url])
     remaining_count = MAX_PREFIX_QUERY_COUNT if is_balanced else 1
+    deadline = time.monotonic() + max(MIN_PREFIX_SEARCH_TIMEOUT_S, attempt.resumption.upload_duration_s)
 
     def is_final(response: IncomingResponse) -> bool:
         partial = _parse_partial_upload(response)
         return partial is None or partial.offset >= min_offset or remaining_count == 1
 
     while not is_final(response := await exchange_message(attempt, pool, query, is_final)):
-        remaining_count -= 1
+        remaining_count = remaining_count - 1 if time.monotonic() < deadline else 1
     if (partial := _parse_partial_upload(response)) is None:
         return message
     prefix = b"".join(slice_buffers(message.body, 0, partial.offset))

@@ -28,6 +28,8 @@ class Resumption:
     def __init__(self) -> None:
         self.upload_offsets: dict[str, int] = {}
         """By the URL of an endpoint that may have the body's start, the offset of the last attempt there."""
+        self.upload_duration_s = 0.0
+        """The total duration of the interrupted uploads, which estimates the cost of sending them again."""
         self.download: PartialDownload | None = None
         self._max_download_bytes = 0
 

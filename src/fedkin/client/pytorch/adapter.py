@@ -13,7 +13,7 @@ from fedkin.client.adapter_fit import ignore_replacement, lock_fit_call, read_pr
 from fedkin.client.client import Client
 from fedkin.client.fit_call import FitCall
 from fedkin.client.model import Model
-from fedkin.client.pytorch.conversion import convert_to_state_dict, copy_to_arrays
+from fedkin.client.pytorch.conversion import copy_to_arrays, copy_to_tensors
 from fedkin.client.pytorch.digests import compute_tensor_digest, has_equal_values, is_readable
 from fedkin.client.pytorch.export import is_shareable_buffer
 from fedkin.client.pytorch.extra_states import compute_state_digests
@@ -211,7 +211,7 @@ class TorchAdapter(Generic[Module]):
             return bool(self._list_upload_sequences() - previous_sequences)
 
         def load_parameters(model: Model, parameters: Parameters, has_local_tensors: bool = True) -> None:
-            tensors = convert_to_state_dict({name: parameters[name] for name in local if has_local_tensors})
+            tensors = copy_to_tensors({name: parameters[name] for name in local if has_local_tensors})
             saved = dataclasses.replace(state, tensors=state.tensors | tensors, frozen_digests={})
             structure = ModuleStructure(module)
             frozen.restore_values(structure, state.frozen_digests.keys() - saved.tensors.keys())
@@ -300,7 +300,7 @@ class TorchAdapter(Generic[Module]):
             return
         shared = {name: parameters.pop(name) for name in self._keys}
         shared |= _select_unblended(self.model.parameters)
-        tensors = convert_to_state_dict(parameters)
+        tensors = copy_to_tensors(parameters)
         with self._access_tensors():
             structure, self._has_private_model = ModuleStructure(self._module), True
             keys = structure.find_keys(list(tensors))
@@ -379,7 +379,7 @@ class TorchAdapter(Generic[Module]):
 
     def _is_private_model(self, structure: ModuleStructure, names: list[str]) -> bool:
         """Whether the tensors `names` have the values that `load_private_model` can bring back."""
-        private = convert_to_state_dict(read_private_parameters(self._client.directory, self.model))
+        private = copy_to_tensors(read_private_parameters(self._client.directory, self.model))
         keys = structure.find_keys(list(private))
         equal_ids = {
             id(structure.tensors[key])
@@ -478,7 +478,7 @@ class TorchAdapter(Generic[Module]):
             first_name = first_names.setdefault(id(structure.tensors[keys[name]]), name)
             if _describe_array(model, name) == _describe_array(model, first_name):
                 model.parameters[name] = model.parameters[first_name]
-        cloud_tensors = convert_to_state_dict(model.parameters)
+        cloud_tensors = copy_to_tensors(model.parameters)
         for name, cloud_tensor in cloud_tensors.items():
             tensor = structure.tensors[keys[name]] if name in keys else None
             if tensor is not None and cloud_tensor.dtype == torch.bool and is_binary(tensor):

@@ -8,14 +8,14 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from fedkin.client.counters import is_named_counter
+from fedkin.client.counters import is_batch_counter
 from fedkin.protocol.schema import Parameters
 
 
 def convert_to_parameters(state_dict: Mapping[str, torch.Tensor]) -> Parameters:
-    """Like `copy_to_arrays`, but without the integer counters, which reveal how much data a client has."""
+    """Like `copy_to_arrays`, but without `num_batches_tracked`, which reveals how much data a client has."""
     arrays = copy_to_arrays(state_dict)
-    return {name: array for name, array in arrays.items() if not is_named_counter(name, array.dtype)}
+    return {name: array for name, array in arrays.items() if not is_batch_counter(name, array.dtype)}
 
 
 def copy_to_arrays(state_dict: Mapping[str, torch.Tensor]) -> Parameters:
@@ -24,6 +24,13 @@ def copy_to_arrays(state_dict: Mapping[str, torch.Tensor]) -> Parameters:
 
 
 def convert_to_state_dict(parameters: Parameters) -> dict[str, torch.Tensor]:
+    """Like `copy_to_tensors`, but without `num_batches_tracked`, so that a module keeps its own value."""
+    return copy_to_tensors(
+        {name: array for name, array in parameters.items() if not is_batch_counter(name, array.dtype)}
+    )
+
+
+def copy_to_tensors(parameters: Parameters) -> dict[str, torch.Tensor]:
     """Return a CPU copy of each array, with the same dtype."""
     return {name: _convert_to_tensor(array) for name, array in parameters.items()}
 

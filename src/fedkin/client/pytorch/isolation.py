@@ -16,10 +16,13 @@ Modes: TypeAlias = list[tuple[torch.nn.Module, bool]]
 
 MAX_COPIED_FROZEN_BYTES = 2**30
 """Larger backbones are only verified, except in layers whose `train` method may change them."""
+_INTEGER_DTYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 
 def list_modes(module: torch.nn.Module) -> Modes:
-    return [(layer, layer.training) for _, layer in module.named_modules(remove_duplicate=False)]
+    """`torch.jit.freeze` removes the attribute `training`."""
+    layers = (layer for _, layer in module.named_modules(remove_duplicate=False))
+    return [(layer, layer.training) for layer in layers if hasattr(layer, "training")]
 
 
 def set_modes(modes: Modes) -> None:
@@ -70,7 +73,7 @@ class FrozenTensors:
         changed = {
             key: self._copies[name]
             for name, key in structure.find_keys([name for name in names if name in self._copies]).items()
-            if not torch.equal(structure.tensors[key].cpu(), self._copies[name])
+            if not _has_equal_bits(structure.tensors[key].cpu(), self._copies[name])
         }
         load_tensors(structure, changed)
 
@@ -86,23 +89,84 @@ class FrozenTensors:
 
 
 class NonPersistentBuffers:
-    """Copies of the buffers outside `state_dict()`. One that changes its shape is a cache, and stays."""
+    """Copies of the buffers outside `state_dict()`, except views of the tensors in it."""
 
     def __init__(self, module: torch.nn.Module) -> None:
-        self._copies = [
-            (layer, name, buffer.detach().clone())
+        persistent_addresses = {
+            tensor.untyped_storage().data_ptr()
             for layer in module.modules()
-            for name in layer._non_persistent_buffers_set
-            if (buffer := getattr(layer, name, None)) is not None and is_readable(buffer)
+            for name, tensor in (*layer._parameters.items(), *layer._buffers.items())
+            if tensor is not None and name not in layer._non_persistent_buffers_set and is_readable(tensor)
+        }
+        self._snapshots = [
+            _LayerSnapshot(layer, persistent_addresses)
+            for layer in module.modules()
+            if layer._non_persistent_buffers_set
         ]
 
     def restore_values(self) -> None:
-        for layer, name, values in self._copies:
-            buffer = getattr(layer, name, None)
-            if buffer is None or (buffer.shape, buffer.device) != (values.shape, values.device):
+        for snapshot in self._snapshots:
+            if snapshot.has_changed_values():
+                snapshot.restore_values()
+
+
+class _LayerSnapshot:
+    """A layer's non-persistent buffers, and attributes that may describe them, such as a cached length."""
+
+    def __init__(self, layer: torch.nn.Module, persistent_addresses: Collection[int]) -> None:
+        self._layer, self._attributes = layer, _select_plain_attributes(layer)
+        self._buffers = {
+            name: buffer
+            for name, buffer in layer._buffers.items()
+            if name in layer._non_persistent_buffers_set
+        }
+        self._copies = {
+            name: (buffer, buffer.detach().clone())
+            for name, buffer in self._buffers.items()
+            if buffer is not None
+            and is_readable(buffer)
+            and buffer.untyped_storage().data_ptr() not in persistent_addresses
+        }
+
+    def has_changed_values(self) -> bool:
+        """A buffer whose shape has changed is a cache, and does not count."""
+        return any(
+            (buffer := getattr(self._layer, name, None)) is not None
+            and (buffer.shape, buffer.device) == (values.shape, values.device)
+            and not _has_equal_bits(buffer, values.to(buffer.dtype))
+            for name, (_, values) in self._copies.items()
+        )
+
+    def restore_values(self) -> None:
+        """Put the original tensors back, with their storages, which other buffers may share."""
+        for name in _select_plain_attributes(self._layer):
+            del vars(self._layer)[name]
+        vars(self._layer).update(self._attributes)
+        for name, original in self._buffers.items():
+            self._layer._buffers[name] = original
+        for buffer, values in self._copies.values():
+            if _has_equal_bits(buffer, values):
                 continue
-            if not torch.equal(buffer, values):
-                buffer.data = values.to(buffer.dtype, copy=True)
+            if (buffer.shape, buffer.dtype) == (values.shape, values.dtype) and 0 not in buffer.stride():
+                buffer.data.copy_(values)
+            else:
+                buffer.data = values.clone()
+
+
+def _select_plain_attributes(layer: torch.nn.Module) -> dict[str, object]:
+    return {
+        name: value
+        for name, value in vars(layer).items()
+        if name != "training" and isinstance(value, int | float | torch.Tensor | None)
+    }
+
+
+def _has_equal_bits(tensor: torch.Tensor, other: torch.Tensor) -> bool:
+    """`torch.equal` is not implemented for every dtype, and is false for NaN."""
+    dtype = _INTEGER_DTYPES.get(tensor.dtype.itemsize, tensor.dtype)
+    return tensor.dtype == other.dtype and torch.equal(
+        *(each.detach().resolve_conj().resolve_neg().view(dtype) for each in (tensor, other))
+    )
 
 
 def _has_mode_code(layer: torch.nn.Module) -> bool:

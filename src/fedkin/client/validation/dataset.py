@@ -9,7 +9,7 @@ from typing import NamedTuple, SupportsFloat, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedkin.client.counters import is_named_counter
+from fedkin.client.counters import is_batch_counter
 from fedkin.client.parameters import convert_to_arrays
 from fedkin.client.validation.tensors import cast_parameters, copy_parameters, is_finite
 from fedkin.protocol.errors import ConfigurationError
@@ -70,7 +70,7 @@ class Dataset:
         for _ in range(pass_count):
             self.pass_count += 1
             trained = convert_to_arrays(self._run_callback(self.train, parameters, rows))
-            counters = {name: each for name, each in parameters.items() if is_named_counter(name, each.dtype)}
+            counters = {name: each for name, each in parameters.items() if is_batch_counter(name, each.dtype)}
             parameters = cast_parameters("the result of train", counters | trained, parameters)
             if not is_finite(parameters):
                 break
