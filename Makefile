@@ -25,6 +25,8 @@ test: install
 	if [ -f .tools/chromium/environment ]; then . .tools/chromium/environment; fi; .venv/bin/pytest $(PYTEST_ARGS)
 
 # Needs uv and micromamba. It runs the tests that depend on the versions of Python and SQLite.
+# Its own kernel cache has its own lock, for which the nodes of a concurrent `make test` do not wait.
+test-newest: export NUMBA_CACHE_DIR = $(CURDIR)/.tools/newest-kernels
 test-newest:
 	scripts/unpack_tool.sh etcd
 	micromamba create --yes --quiet --prefix $(CURDIR)/.tools/newest --override-channels --channel conda-forge \

@@ -3,13 +3,16 @@
 **Found by** the project's own runs, which had listed [five such tests](../open-leads.md) without a cause.
 
 **Attempt.** Four of them, with the rest of their files, ran three times on ten cores that other clusters kept busy: 108 of 108 passed. The move under load was not repeated. So their earlier failures were not reproduced.
-A full run at a load average of 150 had 15 failures, and all but two had one of these causes.
+A full run at a load average of 150 had 15 failures, and all but two had the first or the last of these causes.
 
 | Cause | Symptom | Fix |
 |---|---|---|
 | The lock of a fixture's fixed ports was a file under `TMPDIR`. Two runs with different values used the same ports at once | "Address already in use". Worse, a test talked to the other run's cluster, and got a wrong lineage or a 401 | The lock is an abstract socket, whose scope is that of the ports |
+| `make test-newest` compiled its kernels under the lock of the same cache, beside `make test` | A node logged nothing for 90 s. It was new, and showed in the first full run | It has a cache of its own |
 | The source changed during the run | Nodes compiled their kernels again, or imported a mix of two commits | None. Test in a checkout of its own |
 
 One of the two others is the pooling test, whose result depended on the processor. The last, `test_node_without_space_blocks_a_resize_until_it_is_cancelled`, timed out once in that run, and passed three times afterwards. Its cause is unknown.
 
 A compilation took up to 110 s on the busy machine, against a timeout of 120 s for a node's start. CI compiled first, but `make test` did not, so in a new checkout every worker's first cluster compiled at once. It now runs `fedkin compile`.
+
+Once a node of `LocalCluster` could not bind its reserved HTTP port. The cause is unknown. A reservation does not stop another program that was given the same port earlier, and binds it again with `SO_REUSEADDR`.

@@ -62,6 +62,7 @@ class Cluster:
             register_on_data_loop=node.handlers.__setitem__,
             start_call=self.start_call,
             is_alive=self.nodes.__contains__,
+            get_status=lambda index: PeerStatus() if index in self.nodes else None,
             get_serving_nodes=lambda: {
                 key: PeerStatus(is_repaired=each.catch_up.is_repaired) for key, each in self.nodes.items()
             },

@@ -68,8 +68,8 @@ async def test_sync_that_waits_for_its_model_is_answered_within_the_deadline():
 
 @pytest.mark.parametrize(("generation", "error_type"), [(1, AuthenticationError), (None, NotFoundError)])
 def test_deletion_after_authentication_invalidates_only_a_client_token(generation, error_type):
-    replica = SimpleNamespace(state=SimpleNamespace(cluster=SimpleNamespace(deleted_federations={"f"})))
-    context = SimpleNamespace(registry=FederationRegistry(replica))
+    state = SimpleNamespace(cluster=SimpleNamespace(deleted_federations={"f"}, locations={}))
+    context = SimpleNamespace(registry=FederationRegistry(SimpleNamespace(state=state)), state=state)
     with pytest.raises(error_type, match="was deleted"):
         get_client(context, Caller("f", "store", None, generation))
 
