@@ -218,3 +218,31 @@ def test_erasure_removes_the_partial_objects_of_a_kept_backup(tmp_path):
         cluster.admin.erase_client("chain", "a", confirm="a")
         wait_until(lambda: not path.exists(), "the partial object is deleted")
         assert count_backups(archive) == 2
+
+
+@pytest.mark.parametrize("damage", ["rows", "payload"])
+def test_erasure_reaches_a_kept_backup_that_is_damaged(tmp_path, damage):
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        fleet = Fleet.create(cluster)
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
+        sync_in_steps(cluster, fleet, "a", "a", "b", "c")
+        paths = list_objects(archive, "segment")
+        run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
+        resume_federation(cluster, "chain")
+        wait_until(lambda: has_logged(cluster, "backup_kept"), "the backup is judged")
+        damaged_path, intact_path = (
+            next(each for each in paths if fleet.create_body("a", sequence)[-16:] in each.read_bytes())
+            for sequence in (2, 3)
+        )
+        flip_bit(damaged_path, -1 if damage == "rows" else 0)
+        cluster.admin.erase_client("chain", "a", confirm="a")
+        wait_until(lambda: not (damaged_path.exists() or intact_path.exists()), "both segments are erased")
+        wait_for_backup(cluster)
+    with create_cluster(archive) as rehearsal:
+        output = restore_archive(rehearsal, "--previous", exit_code=4 if damage == "rows" else 0)
+        assert (damaged_path.name in output) == (damage == "rows")
+        resume_federation(rehearsal, "chain", "--rehearsal")
+        wait_for_backfill(rehearsal)
+        for client_id in "bc":
+            upload = fleet.send_request(rehearsal, client_id, "GET", "/uploads/2")
+            assert upload.body.endswith(fleet.create_body(client_id, 2)[-16:])

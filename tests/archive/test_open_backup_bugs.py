@@ -8,11 +8,11 @@ from fedkin.client import transfer
 from fedkin.client.transfer.archive_restore import restore_from_archive
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.testing import LocalCluster
-from tests.archive.backup_checks import Fleet, create_cluster, flip_bit, make_unreadable
+from tests.archive.backup_checks import Fleet, create_cluster, make_unreadable
 from tests.archive.clusters import get_cluster_status
 from tests.archive.test_continuous_backup import list_objects, wait_for_backfill
-from tests.archive.test_damaged_restores import has_logged, sync_in_steps
-from tests.transfer.commands import resume_federation, run_command
+from tests.archive.test_damaged_restores import sync_in_steps
+from tests.transfer.commands import resume_federation
 from tests.transfer.long_histories import SYNC_COUNT, create_long_history
 from tests.transfer.test_backfill import restore_until_it_serves
 from tests.transfer.test_open_limits import mark_open
@@ -28,29 +28,6 @@ def test_storage_usage_includes_a_pending_backfill(tmp_path):
         wait_until(lambda: cluster.admin.list_usage()[0].storage_bytes, "the uploads are counted")
         if (size_bytes := cluster.admin.list_usage()[0].storage_bytes) < len(clients) * SYNC_COUNT * 7 * 4:
             pytest.fail(f"only {size_bytes} bytes count toward max_storage_bytes")
-
-
-@mark_open("a damaged segment can be neither rewritten nor shown to be without the only copy of a row")
-def test_erasure_reaches_a_kept_backup_that_is_damaged(tmp_path):
-    with create_cluster(archive := tmp_path / "archive") as cluster:
-        fleet = Fleet.create(cluster)
-        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
-        sync_in_steps(cluster, fleet, "ab", "c")
-        paths = list_objects(archive, "segment")
-        run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
-        resume_federation(cluster, "chain")
-        wait_until(lambda: has_logged(cluster, "backup_kept"), "the backup is judged")
-        flip_bit(paths[-1])
-        (path,) = (each for each in paths if fleet.create_body("a", 2)[-16:] in each.read_bytes())
-        cluster.admin.erase_client("chain", "a", confirm="a")
-        wait_until(
-            lambda: (
-                not path.exists() or "damaged" in str(get_cluster_status(cluster)["archive"]["backup_errors"])
-            ),
-            "the rewrite has ended",
-        )
-        if path.exists():
-            pytest.fail("the erased upload stays in the kept backup")
 
 
 @mark_open("--accept-missing does not reach the job, which cannot tell a lasting read error from an outage")

@@ -2,20 +2,45 @@
 
 import asyncio
 import math
+from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
+import structlog
+from msgspec.structs import replace
 
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.state import ClientRow, Federation, Retention
 from fedkin.protocol.errors import UnavailableError
+from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.compaction import CompactionPolicy
 from fedkin.server.backup.directory import BackupDirectory
 from fedkin.server.backup.draft import Draft
-from fedkin.server.backup.formats import ClientPage, Manifest, get_object_number
+from fedkin.server.backup.formats import ClientPage, Manifest, Segment, get_object_number
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.node import Node
 from fedkin.server.transfer.exporter import ROWS_PER_PAGE
+
+_logger = structlog.get_logger()
+
+
+class _ErasureDraft(Draft):
+    """Deletes a damaged segment that may have erased rows. It stays listed, so that a restore names it."""
+
+    deleted_names: frozenset[str] = frozenset()
+
+    async def _rewrite_segments(self, run: Sequence[Segment], policy: CompactionPolicy) -> list[Segment]:
+        try:
+            return await super()._rewrite_segments(run, policy)
+        except ArchiveContentError as error:
+            (segment,) = run
+            await self._directory.delete_objects([segment.name])
+            self.deleted_names |= {segment.name}
+            _logger.warning(
+                "backup_segment_deleted", federation=self._name, segment=segment.name, cause=str(error)
+            )
+            return [replace(segment, erasure_count=policy.erasure_count)]
 
 
 async def erase_clients(
@@ -35,8 +60,9 @@ async def erase_clients(
     if erased or counts != {manifest.erasure_count}:
         erased_ids, upload_ids = {each.client_id for each in erased}, set[int]()
         for segment in (each for each in segments if each.payload_count):
-            uploads = await SegmentReader(directory, segment).read_index()
-            upload_ids.update(each.upload_id for each in uploads if each.receipt.client_id in erased_ids)
+            with suppress(ArchiveContentError):  # A restore rebuilds the models whose inputs it lacks.
+                uploads = await SegmentReader(directory, segment).read_index()
+                upload_ids.update(each.upload_id for each in uploads if each.receipt.client_id in erased_ids)
         for client in erased:
             _erase_row(client)
             manifest.erasures[client.client_id] = client.erased_sequence, client.first_unerased_version
@@ -44,7 +70,7 @@ async def erase_clients(
             client.has_erased_input |= bool(
                 client.model and upload_ids.intersection(client.model.get_upload_ids())
             )
-        draft = Draft(
+        draft = _ErasureDraft(
             node, federation.name, directory, get_object_number(manifest.client_names[-1]) + 1, slots
         )
         await _write_successor(draft, directory, manifest, federation, clients)
@@ -58,7 +84,7 @@ async def erase_clients(
 
 
 async def _write_successor(
-    draft: Draft,
+    draft: _ErasureDraft,
     directory: BackupDirectory,
     manifest: Manifest,
     federation: Federation,
@@ -81,7 +107,8 @@ async def _write_successor(
         for start in range(0, len(clients), ROWS_PER_PAGE):
             rows = list(map(msgspec.msgpack.encode, clients[start : start + ROWS_PER_PAGE]))
             manifest.client_names.append(await draft.write_value("clients", ClientPage(rows)))
-        await directory.check_objects(manifest.list_object_names() - await directory.list_names())
+        names = manifest.list_object_names() - draft.deleted_names
+        await directory.check_objects(names - await directory.list_names())
     except Exception:
         await directory.delete_objects(draft.written_names)
         raise
