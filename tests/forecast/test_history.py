@@ -79,6 +79,23 @@ def test_discount_is_expected_only_where_it_recurs_or_lasts(reduced_days, expect
     assert history.fill_regular_prices(horizon=7).prices[28:, 0].tolist() == expected_prices
 
 
+@pytest.mark.parametrize(
+    ("known_day", "known_price", "expected_prices"),
+    [
+        (28, 1.0, [1, 2, 2, 2, 2, 2, 2, 1]),
+        (28, 2.0, [2, 2, 2, 2, 2, 2, 2, 1]),
+        (28, 0.5, [0.5, 1, 1, 1, 1, 1, 1, 0.5]),
+        (29, 2.0, [1, 2, 2, 2, 2, 2, 2, 1]),
+        (30, 3.0, [1, 2, 3, 3, 3, 3, 3, 1.5]),
+    ],
+    ids=["discount", "omitted discount", "cut", "regular price", "rise"],
+)
+def test_known_price_keeps_a_recurring_discount_on_its_weekday(known_day, known_price, expected_prices):
+    rows = [(day, 0, 1, 2.0 if day % 7 else 1.0, 0) for day in range(28)]
+    history = create_history([*rows, (known_day, 0, np.nan, known_price, 0)])
+    assert history.fill_regular_prices(horizon=8).prices[28:, 0].tolist() == expected_prices
+
+
 def test_a_mistyped_year_does_not_extend_the_history():
     history = create_history([(-20 * MAX_HISTORY_DAYS, 0, 1), (0, 0, 1), (1, 0, 1), (10**5, 0, np.nan)])
     assert history.units.shape == history.prices.shape == (2, 1)

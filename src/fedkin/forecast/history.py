@@ -230,15 +230,18 @@ class SalesHistory:
         prices = np.pad(self.prices, padding, constant_values=np.nan)
         promotions = np.pad(self.promotions, padding)
         known_prices = np.where(promotions == 0, prices, np.nan)
-        week_prices = _predict_week_prices(known_prices[: self.period_count], self.period_days)
+        regular_prices, ratios = _predict_week_prices(known_prices[: self.period_count], self.period_days)
         for step, period in enumerate(range(self.period_count, self.period_count + horizon)):
-            np.copyto(week_prices, known_prices[period], where=~np.isnan(known_prices[period]))
-            np.copyto(prices[period], week_prices[step % len(week_prices)], where=promotions[period] == 0)
+            known, ratio = known_prices[period], ratios[step % len(ratios)]
+            # A known price changes the regular one only as far as its weekday's discount cannot explain it.
+            regular_prices = np.fmin(np.fmax(regular_prices, known), known / ratio)
+            is_unplanned = np.isnan(known) & (promotions[period] == 0)
+            np.copyto(prices[period], regular_prices * ratio, where=is_unplanned)
         return dataclasses.replace(self, prices=prices, promotions=promotions)
 
 
-def _predict_week_prices(prices: Floats, period_days: int) -> Floats:
-    """Return the prices of the week after `prices`, by (period, product). Both are NaN where unknown."""
+def _predict_week_prices(prices: Floats, period_days: int) -> tuple[Floats, Floats]:
+    """Return the regular prices after `prices`, or NaN, and the next week's ratios by (period, product)."""
     week_length = 7 // period_days
     padding = 3 * week_length + -len(prices) % week_length
     prices = np.pad(prices, ((padding, 0), (0, 0)), constant_values=np.nan)
@@ -250,13 +253,13 @@ def _predict_week_prices(prices: Floats, period_days: int) -> Floats:
     known_last = np.argsort(~np.isnan(prices), axis=0, kind="stable")[-_PRICE_HISTORY_LENGTH:]
     prices = np.take_along_axis(prices, known_last, axis=0)
     if period_days == 7:
-        return prices[-1:]
+        return prices[-1], ratios.astype(np.float32)
     # A cut is temporary if recent ones were. A few reduced units lower one day's mean price a little.
     maxima = np.lib.stride_tricks.sliding_window_view(prices, 4, axis=0).max(axis=2)
     has_short_cuts = (prices[4:-4] < _MIN_MARKDOWN_RATIO * np.minimum(maxima[:-5], maxima[5:])).any(axis=0)
     medians = np.where(has_short_cuts, np.median(prices[-7:], axis=0), np.median(prices[-3:], axis=0))
     is_temporary = (prices[-1] < medians) & (has_short_cuts | (prices[-1] > _MIN_MARKDOWN_RATIO * medians))
-    return np.asarray(ratios * np.where(is_temporary, medians, prices[-1]), np.float32)
+    return np.where(is_temporary, medians, prices[-1]), ratios.astype(np.float32)
 
 
 def detect_period_days(dates: Dates) -> int:
