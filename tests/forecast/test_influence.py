@@ -144,3 +144,14 @@ def test_young_store_learns_a_sixfold_peak(min_units, max_units):
     without_votes = {name: tensor for name, tensor in blend.items() if not name.startswith("demand4.")}
     assert forecast_demand(without_votes, young, 7).mean() == pytest.approx(2.5 * 20, rel=0.1)
     assert min_units < forecast_demand(blend, young, 7).mean() < max_units
+
+
+@pytest.mark.parametrize("days_since_peak", [127, 309], ids=["falling", "rising"])
+def test_shared_season_counts_once_in_the_quantiles_of_a_young_store(days_since_peak):
+    phases = (np.arange(1107) - 1100 + days_since_peak) * 2 * np.pi / 364
+    means = np.tile(40 * np.exp(0.7 * np.cos(phases))[:, None], (1, 8))
+    histories = [create_history(means[:1100], seed) for seed in range(4)]
+    young, blend = FeatureTable(histories[3].slice_periods(1010, 1100)), blend_tables(histories[:3])
+    demand = forecast_lead_time_demand(blend, young, 7, [0.5, 0.8])
+    assert demand.quantiles[0].sum() == pytest.approx(means[1100:].sum(), rel=0.07)
+    assert demand.quantiles[1].sum() > demand.means.sum()

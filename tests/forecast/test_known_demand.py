@@ -147,3 +147,11 @@ def test_median_after_the_peak_of_a_young_store_is_not_above_the_mean():
     scenario = Scenario(means, len(PRODUCTS))
     (mean_units, median_units, _), _ = compute_order(scenario, np.random.default_rng(0))
     assert median_units < 1.05 * mean_units
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the past errors repeat a fall that has ended")
+def test_high_quantile_after_a_faded_opening_peak_covers_the_demand():
+    means = np.tile(20 * (1 + (32 - np.arange(49)[:, None]) / 16).clip(1), (1, len(PRODUCTS)))
+    scenario = Scenario(means, len(PRODUCTS))
+    (_, _, units_95), _ = compute_order(scenario, np.random.default_rng(0))
+    assert units_95 > 1.05 * means[-7:].sum()

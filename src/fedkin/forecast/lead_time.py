@@ -59,6 +59,7 @@ def forecast_lead_time_demand(
         raise ConfigurationError(f"service_levels {list(service_levels)} must lie between 0 and 1")
     forecast = forecast_demand(parameters, table, period_count)
     is_returning = find_product_states(table)["returning"]
+    whole_period_means = forecast.sum(axis=0)
     forecast *= 1 if shares is None else shares
     means = forecast.sum(axis=0)
     shared_examples = prepare_forecast(parameters, table)[1].create_forecast_examples(period_count)
@@ -69,7 +70,11 @@ def forecast_lead_time_demand(
     deviations = _estimate_deviations(
         forecast, noise, np.where(is_returning, _RETURNING_LEVEL_DEVIATION, _LEVEL_DEVIATION)
     )
-    past_levels, errors, weights = _collect_errors(parameters, table, period_count)
+    own_means = predict_units(parameters, examples).reshape(period_count, -1).sum(axis=0)
+    is_compared = (whole_period_means > 0) & (own_means > 0)
+    ratios = whole_period_means[is_compared] / own_means[is_compared]
+    shared_ratio = float(np.median(ratios)) if len(ratios) else 1.0
+    past_levels, errors, weights = _collect_errors(parameters, table, period_count, shared_ratio)
     group_count = min(max(len(errors) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
     boundaries = np.quantile(past_levels, np.arange(1, group_count) / group_count) if len(errors) else []
     past_groups = np.searchsorted(boundaries, past_levels)
@@ -105,10 +110,14 @@ def _estimate_deviations(
     return deviations
 
 
-def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: int) -> Floats:
+def _collect_errors(
+    parameters: Parameters, table: FeatureTable, period_count: int, shared_ratio: float
+) -> Floats:
     """Return the product's level, the standardized error and the weight of each forecast at earlier origins.
 
     Levels are the current ones, since groups by past forecasts would separate the dates around a peak.
+    `shared_ratio` is the current mean divided by the forecast of `parameters`. The errors omit the part of
+    their bias that this ratio already corrects, as for a season that only other stores know.
     """
     history, priors = table.history, table.reader.priors
     assert priors is not None
@@ -125,22 +134,31 @@ def _collect_errors(parameters: Parameters, table: FeatureTable, period_count: i
     origins = np.unique(np.linspace(first_origin, last_origin, origin_count).round().astype(int))
     # Overlapping lead times repeat their errors, and together count as one.
     weight = min(1, (last_origin - first_origin + period_count) / (period_count * len(origins)))
-    parts = [np.zeros((3, 0), np.float32)]
+    parts = [np.zeros((5, 0), np.float32)]
     for origin in origins.tolist() if last_origin >= first_origin else []:
         examples = table.truncate(origin).create_forecast_examples(horizon)
         units = examples.units.reshape(horizon, -1)[-period_count:]
         forecast = predict_units(parameters, examples).reshape(horizon, -1)[-period_count:] * ~np.isnan(units)
         noise, is_new = (examples.get_feature(name)[: units.shape[1]] for name in ("noise", "is_new"))
         means = forecast.sum(axis=0)
-        errors = np.sqrt(np.nansum(units, axis=0) + _COUNT_OFFSET) - np.sqrt(means + _COUNT_OFFSET)
         # An error that has since raised the level or the noise would otherwise count twice.
         growth = (current.levels / examples.levels[: len(means)]).clip(1)
-        errors /= _estimate_deviations(forecast * growth, np.maximum(noise, current.get_feature("noise")))
+        noise = np.maximum(noise, current.get_feature("noise"))
+        deviations = _estimate_deviations(forecast * growth, noise)
         decay = 0.5 ** ((last_origin - origin) * history.period_days / _AGE_HALF_LIFE_DAYS)
         is_used = (
             (means > 0) & (is_new == 0) & ~table.reader.zero_runs.get_current_runs(origin).is_out_of_stock
         )
-        parts.append(
-            np.array([current.levels, errors, np.full(len(means), weight * decay)], np.float32)[:, is_used]
-        )
-    return np.hstack(parts)
+        rows = [
+            current.levels,
+            np.nansum(units, axis=0),
+            means,
+            deviations,
+            np.full(len(means), weight * decay),
+        ]
+        parts.append(np.array(rows, np.float32)[:, is_used])
+    levels, totals, means, deviations, weights = np.hstack(parts)
+    if len(means):
+        means *= np.median([1, shared_ratio, (weights @ totals) / (weights @ means)])
+    errors = (np.sqrt(totals + _COUNT_OFFSET) - np.sqrt(means + _COUNT_OFFSET)) / deviations
+    return np.array([levels, errors, weights], np.float32)
