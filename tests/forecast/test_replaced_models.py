@@ -9,10 +9,11 @@ import pytest
 
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
-from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME
+from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME, recreate_initial_parameters
 from tests.client.fixtures import create_federation, single_node
 from tests.forecast.test_agent import PRODUCTS, create_sales, extend_catalog, store, write_catalog
 from tests.forecast.test_opening import DAY, NEW_STORE, VOLUME, enroll_new_store, write_plan
+from tests.known_issues.marks import check_behavior, mark_known_issue
 
 __all__ = ["create_federation", "single_node", "store"]
 
@@ -92,3 +93,33 @@ def test_damaged_secret_is_taken_from_its_copy_or_prevents_the_upload(store):
     assert "cannot read" in store.run_command("--horizon-days", "7", exit_code=1)
     assert store.federation.get_status().highest_sequence == 2
     assert store.read_forecast().select(pl.n_unique("date")).item() == 7
+
+
+def test_opening_store_forecasts_without_the_model_of_its_erased_source(store):
+    store.run_command()
+    upload_noise(store, CALENDAR_NAME, 1)
+    enroll_new_store(store, like="a")
+    write_plan(datetime.date.today() + DAY)
+    store.run_command(*NEW_STORE, *VOLUME)
+    copied = store.read_forecast()
+    store.federation.cluster.admin.erase_client(store.federation.name, "a", confirm="a")
+    store.run_command(*NEW_STORE, *VOLUME)
+    forecast = store.read_forecast()
+    store.run_command(*NEW_STORE, *VOLUME, "--state-directory", "empty")
+    assert forecast.equals(store.read_forecast()) and not forecast.equals(copied)
+
+
+@mark_known_issue("a store that can train reads no model first")
+def test_first_upload_of_a_new_store_has_nothing_of_its_erased_source(store):
+    store.run_command()
+    noise = upload_noise(store, SECOND_HIDDEN_NAME, 0.03)
+    enroll_new_store(store, like="a")
+    write_plan(datetime.date.today() + DAY)
+    store.run_command(*NEW_STORE, *VOLUME)
+    store.federation.cluster.admin.erase_client(store.federation.name, "a", confirm="a")
+    store.run_command("--credentials", "new.toml")
+    with Client.from_credentials("new.toml", store.directory / "reader") as client:
+        parameters = client.get_model().parameters
+    change = parameters[SECOND_HIDDEN_NAME] - recreate_initial_parameters(parameters)[SECOND_HIDDEN_NAME]
+    share = (change * noise).sum() / np.square(noise).sum()
+    check_behavior(abs(share) < 0.2, f"the model has {share:.2f} of the erased upload's noise")

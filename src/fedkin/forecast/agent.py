@@ -173,8 +173,10 @@ class Cycle:
                 status.highest_sequence if status.restored_sequence is None else status.restored_sequence
             )
         self._has_forgotten_uploads = sequence > 0 and "cloud" not in self.candidates
-        if model.replacement or not model.lineage:  # It has no input that this store has trained since.
-            self._discard_models((model.replacement or model).version, "head office")
+        if not model.lineage:  # These are the initial parameters, also if an erasure has emptied a copy.
+            self._discard_models(model.version, "head office")
+        elif model.replacement:  # It has no input that this store has trained since.
+            self._discard_models(model.replacement.version, "head office")
         self._keep_model("cloud", model)
 
     def _discard_models(self, version: int, cause: str) -> None:

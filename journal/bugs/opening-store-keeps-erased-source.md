@@ -1,0 +1,15 @@
+# A store before its opening kept its copy of an erased store's model
+
+**Found by** an independent tester (a model) of the store agent's fixes.
+
+**Symptom.** After the source of `enroll --like` was erased, the new store's forecast was 0.21 to 6.9 times that of an empty state directory. Release 0.5.0 has the bug too.
+
+**Cause.** The agent discarded models below `replacement.version`. An erasure builds a new version, and keeps that number.
+
+**Fix.** If the cloud model has an empty lineage, all models below its own version are discarded.
+
+**Still open.** A store that can train by then syncs from the cached copy (`test_first_upload_of_a_new_store_has_nothing_of_its_erased_source`). By the code, that copy also stays a candidate if the rebuilt one has other inputs left. Neither was attempted.
+
+**Cost.** None is known.
+
+**Test.** `test_opening_store_forecasts_without_the_model_of_its_erased_source`.
