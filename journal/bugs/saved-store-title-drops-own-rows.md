@@ -10,6 +10,6 @@
 
 **Rejected.** Matching by the first cell alone would count `Store: North,Voids` without a question.
 
-**Cost.** `Store: High Street` beside a selected `Store: Main Street` needs an answer of its own.
+**Cost.** `Store: High Street` beside a selected `Store: Main Street` needed an answer of its own, until [a later fix](store-title-with-common-word-is-refused.md).
 
 **Test.** `test_saved_choice_of_a_store_never_leaves_out_its_later_rows`.

@@ -162,3 +162,61 @@ def test_row_that_the_newer_report_of_its_day_lacks_is_replaced(tmp_path):
     units = draw_units(np.random.default_rng(0))
     lines = [*format_rows(units, [0]), HEADER, *format_rows(units, [0], range(1, PRODUCT_COUNT))]
     check_total(write_lines(tmp_path / "sales.csv", lines), units[0, 1:].sum(), "--overlap replace-reports")
+
+
+@pytest.mark.parametrize("outdated_difference", [-3, 200])
+def test_prepended_correction_replaces_the_report_below_it(tmp_path, outdated_difference):
+    units = draw_units(np.random.default_rng(0))
+    outdated = units.copy()
+    outdated[-1, 0] += outdated_difference
+    reports = [line for day in range(11, -1, -1) for line in (HEADER, *format_rows(outdated, [day]))]
+    path = write_lines(tmp_path / "sales.csv", [*format_rows(units, [11]), *reports])
+    assert read_total(path, "--overlap replace-reports") == units.sum()
+
+
+def write_sections(path, titles):
+    """Return the units of each section."""
+    sections = [draw_units(np.random.default_rng(seed)) for seed in range(len(titles))]
+    parts = [[title, *format_rows(units, range(12))] for title, units in zip(titles, sections, strict=True)]
+    write_lines(path, [line for part in parts for line in part])
+    return [units.sum() for units in sections]
+
+
+@pytest.mark.parametrize(
+    "name_format",
+    [
+        "{} Street",
+        pytest.param(
+            "London {}",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a store's shift"),
+        ),
+    ],
+)
+def test_selected_store_excludes_stores_whose_names_share_a_word(tmp_path, name_format):
+    titles = [f"Store: {name_format.format(name)}" for name in ("High", "Mill", "Park")]
+    totals = write_sections(path := tmp_path / "sales.csv", titles)
+    assert read_total(path, f"--where 'section title={titles[0]}'") == totals[0]
+
+
+@pytest.mark.parametrize(
+    "title_format",
+    ["Store: North {}", "Shift: {},North", "Shift: {} - North", "Shift: {} Store: North"],
+)
+def test_title_that_may_name_the_selected_store_gets_a_question(tmp_path, title_format):
+    titles = [title_format.format(shift) for shift in ("early", "late")]
+    write_sections(path := tmp_path / "sales.csv", titles)
+    selection = f"--where 'section title={titles[0].replace(',', ' ')}'"
+    check_refusal(path, "it is unknown whether the rows under", selection)
+
+
+def test_offered_selection_of_a_numbered_store_masks_the_date(tmp_path):
+    stores = {number: draw_units(np.random.default_rng(number)) for number in (1, 2)}
+    lines = [
+        line
+        for day, date in enumerate(DATES)
+        for number, units in stores.items()
+        for line in (f"Store {number} {date}", *format_rows(units, [day]))
+    ]
+    path, selection = write_lines(tmp_path / "sales.csv", lines), "--where 'section title=Store 1 #'"
+    assert selection in inspect_file(path).output
+    assert read_total(path, selection) == stores[1].sum()

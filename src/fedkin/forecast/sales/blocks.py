@@ -10,6 +10,7 @@ from typing import Literal, get_args
 import msgspec
 import polars as pl
 
+from fedkin.forecast.sales.dates import DATE_PATTERN
 from fedkin.forecast.sales.kind_words import may_name_other_rows
 from fedkin.forecast.sales.options import SECTION_HEADER, RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
@@ -23,6 +24,8 @@ _UNTITLED, _HEADER, _NEW_DAY, _MANY_ROWS = (
 )
 # Sections of voids or the like with this many rows, and this fraction of the counted rows, may hold sales.
 _MIN_APPENDED_ROW_COUNT, _MIN_APPENDED_FRACTION = 20, 0.25
+_SINGLE_VALUE_PATTERN = re.compile(r"[^:]+: ?(\w+)[\w .'#]*")
+"""A key and one value without a separator. The group is the value's first word."""
 
 
 class SectionAnswers:
@@ -61,14 +64,16 @@ class SectionAnswers:
     def get_action(self, title: Title) -> _Action | None:
         """Selecting 'Store: North' or 'Store 1' also answers 'Store: South' or 'Store 2'.
 
-        A title with a further word in common, such as 'Store: North Shift: 2', may be the same store's.
+        A title with a further word in common, such as 'Store: North Shift: 2', may be the same store's,
+        unless it is a single value that starts with another word, as 'Store: Mill Street' for 'High Street'.
         """
-        for text in title:
+        for text in title.list_forms():
             if action := self._actions.get(text.lower()):
                 return action
-        selected = [self._selected_words[key] for key in map(_get_key, title) if key in self._selected_words]
-        if selected:
-            return "skip" if _list_value_words(title.text).isdisjoint(set().union(*selected)) else None
+        if keys := self._selected_words.keys() & map(_get_key, title.list_forms()):
+            match = _SINGLE_VALUE_PATTERN.fullmatch(title.text.lower())
+            words = {match[1]} if match and title.word_cell_count == 1 else _list_value_words(title.text)
+            return "skip" if all(words.isdisjoint(self._selected_words[key]) for key in keys) else None
         return "count" if title.label.lower().startswith(self._prefixes) else None
 
     def get_end(self, section: Title, line: Title) -> bool | None:
@@ -111,8 +116,9 @@ def _check_titles(blocks: _Blocks, unanswered: list[Title]) -> None:
     labels = doubtful or labels
     titles = [title for title in unanswered if title.label in labels[:100]]
     # The form with the fewest numbers that tells the titles apart also matches the next export.
-    forms = [list(dict.fromkeys(texts)) for texts in zip(*titles[:100], strict=True)]
-    texts = max(reversed(forms), key=len)
+    forms = [list(dict.fromkeys(texts)) for texts in zip(*map(Title.list_forms, titles[:100]), strict=True)]
+    undated_forms = [texts for texts in reversed(forms) if not any(map(DATE_PATTERN.search, texts))]
+    texts = max(undated_forms, key=len, default=forms[0])
     keys = list(map(_get_key, texts))
     alternatives = [text for text in texts if keys.count(_get_key(text)) > 1]
     answers = [

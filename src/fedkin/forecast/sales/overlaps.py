@@ -204,7 +204,10 @@ def _is_newest_first(sales: pl.DataFrame, days: pl.DataFrame) -> bool:
     units, first, last = (pl.col(name).diff().to_physical() for name in ("units", "first", "last"))
     # Of two exports that end on the same day, the newer has more units, unless the older was corrected.
     is_descending = spans["last"][0] > spans["last"][-1]
-    is_upper_newer = (first <= 0) & ((last < 0) | ((last == 0) & (units < 0) & ((first < 0) | is_descending)))
+    wins_tie = (units < 0) & ((first < 0) | is_descending)
+    # Dates that descend through all blocks show the direction, whatever the units.
+    wins_tie |= is_descending and spans["last"].is_sorted(descending=True)
+    is_upper_newer = (first <= 0) & ((last < 0) | ((last == 0) & wins_tie))
     votes = totals.select(
         is_upper_newer.filter(pl.col("key") == pl.col("key").shift(), units != 0)
     ).to_series()

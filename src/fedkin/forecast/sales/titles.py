@@ -39,6 +39,10 @@ class Title(NamedTuple):
     """The cells with words, as in the file."""
     label: str
     """`name` with # for dates and numbers, which differ in the next export."""
+    word_cell_count: int = 1
+
+    def list_forms(self) -> tuple[str, str, str]:
+        return self.text, self.name, self.label
 
 
 def find_blocks(table: Table, rows: pl.DataFrame, columns: Columns) -> dict[int, list[Title | None]]:
@@ -199,4 +203,4 @@ def _create_title(row: _Cells, values: set[str]) -> Title | None:
         return None
     name = " ".join(words)
     label = _NUMBER_PATTERN.sub("#", DATE_PATTERN.sub("#", name))
-    return Title(DATE_PATTERN.sub("#", " ".join(cells)), name, label)
+    return Title(DATE_PATTERN.sub("#", " ".join(cells)), name, label, len(words))
