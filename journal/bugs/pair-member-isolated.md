@@ -6,7 +6,7 @@
 
 **Cause.** The steps of a converged model lie in its slowest directions, so the horizon grew to 34 updates where 3 to 8 are right. The updates of a pair are opposed, so the unblended uploads looked unrelated. The peer itself still counted as related, and was left out of the consensus.
 
-**Fix.** A client with one or two near candidates is not isolated if their first uploads agree by 4 standard deviations. Nor is one with [a clear peer](isolation-outlasts-new-peers.md).
+**Fix.** A client with one or two near candidates is not isolated if their first uploads agree by 4 standard deviations, and [with a cosine of 0.5](partly-alike-client-prevents-isolation.md). Nor is one with [a clear peer](isolation-outlasts-new-peers.md).
 
 **Failed attempt.** Asking that of the largest neighbor, however many are near, kept 2 of 12 distinct clients averaged: it is the best of many by chance.
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from fedkin.attention.consensus import measure_consensus, measure_retention, remove_other_group
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.directions import compute_direction_cosine, encode_direction
+from fedkin.attention.directions import compute_direction_cosine, decode_direction, encode_direction
 from fedkin.attention.kernels import compile_kernel, compute_dot, count_nonzero, find_ranked_value
 from fedkin.attention.profiles import ClientIndexes, Profile, Profiles, compute_model, sum_with_signs
 from fedkin.attention.query import Query, Weights
@@ -155,8 +155,7 @@ def update_isolation(
     if _get_kinship(profile) >= min_kinship or _is_noise_level_valid(rows, near_clients, min_kinship):
         return
     # Too long a horizon makes two or three alike clients look opposed. Their first uploads still agree.
-    group = np.append(near_clients, query.client_index)
-    if len(group) <= 3 and measure_consensus(rows, group) >= constants.min_significance:
+    if len(near_clients) <= 2 and _has_alike_first_upload(rows, query.client_index, near_clients, constants):
         return
     if _has_clear_peer(rows, query, shortlist, constants, profile):
         return
@@ -164,6 +163,25 @@ def update_isolation(
     if not _has_consensus(rows, sample, constants.min_consensus, constants, profile):
         # Until its training has undone the blends, a client still resembles its former neighbors.
         trajectory["isolation_count"] = int(2 * trajectory["horizon"]) + 4
+
+
+@compile_kernel
+def _has_alike_first_upload(
+    rows: Profiles, own_index: int, near_clients: ClientIndexes, constants: AdaptiveConstants
+) -> bool:
+    """Return whether the first uploads of `near_clients` agree with the client's, and one of them closely.
+
+    Significance alone is no evidence of a peer: in many dimensions, any shared part is significant.
+    """
+    if measure_consensus(rows, np.append(near_clients, own_index)) < constants.min_significance:
+        return False
+    own = np.empty(SKETCH_SIZE, np.float32)
+    decode_direction(rows[own_index]["trajectory"]["direction"], 1.0, own)
+    for client_index in near_clients:
+        cosine = compute_direction_cosine(rows[client_index]["trajectory"]["direction"], own)
+        if cosine >= constants.min_pair_cosine:
+            return True
+    return False
 
 
 @compile_kernel
