@@ -8,5 +8,8 @@
 | | 3b0d0a70 | 2,812, 2,803, 3,068 | 3.61, 3.57, 3.37 | 438, 405, 409 |
 | 200,000 parameters | 2143b62f | 873, 802, 928 | 10.69, 9.35, 9.11 | 1,487, 1,464, 1,562 |
 | | 3b0d0a70 | 730, 715, 722 | 9.54, 9.79, 8.74 | 1,594, 1,574, 1,435 |
+| The same, on a new cluster and another machine | 2143b62f | 922, 951, 715, 854 | 10.01, 8.85, 9.38, 8.54 | 1,500, 1,769, 3,686, 2,636 |
+| | 26dc2e3e | 946, 920, 934, 918 | 8.54, 9.10, 8.98, 9.19 | 1,724, 1,768, 1,480, 1,518 |
 
-CPU per sync is unchanged. **With large models the throughput fell by 17%, outside the range of 0.5.0, and the cause is not known.** The nodes wait more rather than compute more.
+CPU per sync is unchanged. In the first comparison, where the large models followed the small ones on one cluster, their throughput fell by 17%. The second, with the large models alone, did not repeat that, and 0.5.0 itself varied as much.
+So a cost after earlier load is not excluded. Neither comparison has an archive, whose [checks](verified-backups.md) have their own cost.

@@ -29,6 +29,8 @@ SHEDDING_USAGE = 3 / 4
 """A federation with scheduled retries is declined at this part of its queue limit, before a handshake."""
 MAX_CONTENDED_USAGE = 7 / 8
 """The rest of the node's bytes and requests is for the federations that are below their shares."""
+ADMINISTRATOR_READ_SHARE = 1 / 16
+"""The part of `max_admitted_bytes` that a few administrators' reads may use beyond the other limits."""
 CONTENTION_DURATION_S = 900.0
 """A federation counts as a user of the node for this long after a request."""
 MAX_PROVISIONAL_SHARE = 1 / 8
@@ -252,6 +254,13 @@ class Admission:
         """Abort slow transfers as necessary. Return the reason if the request cannot be admitted."""
         max_bytes, max_count = self._max_admitted_bytes, self._max_request_count
         if new.kind != "upload":
+            if (
+                new.federation is self.administrator
+                and self._read_requests.get_amount(new.federation) < MAX_CLIENT_REQUEST_COUNT
+                and self._read_bytes.get_amount(new.federation) + new.size_bytes
+                <= ADMINISTRATOR_READ_SHARE * max_bytes
+            ):
+                return None  # A revocation reads the list of clients.
             if not self._free_resource(self._read_requests, new.federation, 1, (max_count + 1) // 2, "read"):
                 return "reads use half of the connections that the node's limit on open files allows"
             if not self._free_resource(

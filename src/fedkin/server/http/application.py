@@ -220,12 +220,14 @@ class Application:
         parameters = request.parameters
         runtime = self._node.context.registry.runtimes.get(parameters["federation"])
         client = runtime.federation.clients.get(parameters["client_id"]) if runtime else None
-        return (
-            request.method == "PUT"
-            and client is not None
-            and contains_sequence(client.used_sequences, request.get_integer("sequence", minimum=1))
-            and hmac.compare_digest(hash_token(request.token), client.token_hash or "")
-        )
+        with contextlib.suppress(FedkinError):  # The request's sequence or token is invalid.
+            return (
+                request.method == "PUT"
+                and client is not None
+                and contains_sequence(client.used_sequences, request.get_integer("sequence", minimum=1))
+                and hmac.compare_digest(hash_token(request.token), client.token_hash or "")
+            )
+        return False
 
     def _redirect_if_busy(self, request: Request, delays_s: dict[int, float]) -> None:
         """A node that cannot serve has an endless queue, and so names one that can."""
@@ -280,7 +282,7 @@ class Application:
                 message=str(error) if error.is_retryable else None,
             )
         retry_after_s = self._choose_retry_after_s(request, error)
-        if isinstance(error, UnavailableError) and self._may_be_repeated_upload(request):
+        if isinstance(error, UnavailableError) and self._may_be_repeated_upload(request, error):
             error = OutcomeUnknownError(
                 f"a proxy may have sent the upload to another node too, and this one has refused it: {error}"
             )
@@ -290,14 +292,19 @@ class Application:
             response.headers.append(("fedkin-node", self._config.get_endpoint(self._config.node_index)))
         return response
 
-    def _may_be_repeated_upload(self, request: Request) -> bool:
-        """With `Expect: 100-continue`, the client knows whether a refusal has preceded its body."""
+    def _may_be_repeated_upload(self, request: Request, error: UnavailableError) -> bool:
+        """With `Expect: 100-continue`, the client knows whether a refusal has preceded its body.
+
+        An overload keeps its code, which makes clients wait, unless this node has applied the upload.
+        """
         headers = request.headers
+        is_overload = isinstance(error, OverloadedError | RateLimitedError | RedirectedError)
         return (
             request.method == "PUT"
             and "sequence" in request.parameters
             and "100-continue" not in headers.get("expect", "").lower()
             and (bool(self._config.public_endpoint) or any(name in headers for name in _PROXY_HEADERS))
+            and (not is_overload or self._is_known_retry(request))
         )
 
     def _choose_retry_after_s(self, request: Request, error: FedkinError) -> float:
