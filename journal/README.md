@@ -172,6 +172,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Contradictions between the documents of 0.3.0](contradictions.md) | |
 | [Which open cases of the cluster are limits](cluster-limits.md) | |
 | [Leads that are neither shown nor refuted](open-leads.md) | |
+| [Leads from the tests of the fixes of 0.5.1](open-leads-of-0.5.1.md) | |
 | [Leads about backups, restores, revocation and erasure](operator-leads.md) | |
 | [Verdicts on the last leads of the core](last-leads-core.md) | |
 | [Verdicts on the leads about operations](last-leads-operations.md) | |

@@ -1,0 +1,118 @@
+# Leads from the tests of the fixes of 0.5.1
+
+Independent testers (models) reported these suspicions without a script, so
+none is a known issue yet. *Seen* means that a tester observed it, usually
+once. *Read* means that it follows from reading the code and was not run.
+The testers worked at commits up to 3b0d0a70. Later repairs may have removed
+some of the leads, and none was checked again. Paths are under `src/fedkin/`.
+
+## Cluster and upgrade
+
+| Lead | Evidence |
+|---|---|
+| After an upgrade from 0.4.0, the status says that the nodes can return until `finalize`. They can return only to 0.5.0 | Seen |
+| `cluster status` exits with 0 while a node repeats `ledger_unreadable`, although a single node's next start fails | Seen |
+| One recorded history had "a copy lacks an input without a cause", for a `--like` of a rolled-back version at level 1. It was not traced | Seen |
+| A copier batch that is fetched before an erasure and written after the node's purge leaves erased bytes until a compaction (`_copy_uploads`) | Read |
+
+## Restore, resume and move
+
+| Lead | Evidence |
+|---|---|
+| After the loss of a move's source with one archive, the destination's `resume` names itself as the other owner (`find_other_owner`) | Seen |
+| After `restore --replace` in the owner, `resume --rehearsal` is accepted and detaches the only real copy (`_check_not_owner` needs a chain) | Seen |
+| The source of a moved rehearsal answers real tokens with 421, not 503 | Seen |
+| A test copy whose revocation failed cannot be deleted while the real cluster is paused, and a later `--take-over` applies that revocation | Seen |
+| After the loss of a move's destination, `suspend` and `resume` on the source serve its frozen copy, although the archive has later uploads | Seen |
+| An erased client that followed a move keeps retrying the lost cluster and never gets 401 (`_probe_configured_cluster`) | Seen |
+| During the import of `restore --replace`, a revocation, rotation, erasure or partition change fails with a wrong cause, since the generation reads as 0 | Seen in 6 runs |
+| `compare_with_chain` returns before it counts extensions if `_has_history` fails, so `--trust-credentials` does not name them | Read |
+| `save_resumption` overwrites sibling states that changed while the prompt waited | Read |
+| A partial state carries a test copy's `rollback_log`, so its rollback could be repeated in the real federation | Read |
+| `may_be_rehearsal` counts a backup of 0.4.0 that was resumed without an archive as unconfirmed after `archive set` | Read |
+| `--replaces` inherits `monitoring_port`, which collides on one machine, and drops the `--extra-name` values | Read |
+| A rotation skips `check_enrollment`, so `rotate --list` readmits revoked clients in a rolled-back cluster without an archive. A list of one id readmits it too | Read |
+| Before `resume`, `--like` takes the source's partition and token state from the backup | Read |
+| `extend_federation` neither waits for the archive nor warns, so a restore may lack a completed extension | Read |
+| After `abandon-backfill`, a sequence that filled a gap and lost its receipt may get "was never applied" (`_was_never_applied`) | Read |
+
+## Backup
+
+| Lead | Evidence |
+|---|---|
+| Each hung write halves the assumed rate, so the timeout of 16 MiB grows from 26 s to 1,034 s (`S3Store._put_object`) | Read |
+| The scrub reads one object at a time. About 920 GB a day needs over 40 MB/s in that stream | Read |
+| During a backfill, a client page that is damaged after the import drops intact uploads of imported clients (`read_segment`) | Read |
+| `erase_clients` ignores `ClientRows.damage`: its successor has outdated rows without the mark, and a client without a row is not erased | Read |
+| The archive jobs do not rank nodes with an archive error or a history gap last. Each costs 30 s, and 600 s for the deletion job | Read |
+| The 7 days of a kept backup start again with each `resume` | Read |
+| `list_required_ids` lacks `replaced_upload_id`, and the expired but pinned inputs of a model with `has_erased_input` | Read |
+| After a move to another archive, deleting the source deletes its backup while the destination's first one may be incomplete | Read |
+| A writer that is paused before its manifest can leave a rejected manifest with the confirmed one's number (`find_latest_manifest`) | Read |
+
+## Rollback and erasure
+
+| Lead | Evidence |
+|---|---|
+| After `resume --discard-training`, a restore of a later backup of the original history serves the discarded models, and prints that clients reload | Seen |
+| `resume` prints "so its clients reload" when only replaced versions are refused | Seen |
+| After an erasure, an upload without a base version is applied. After a rollback it is refused | Seen |
+| A rollback driver logs `rollback_failed` with a `KeyError`, since `CopyPlan.needs_profile` reads the live client. The rollbacks finished | Seen |
+| At level 1, nothing prevents a readmission before an erasure is complete, and `complete_erasures` then skips the client | Read |
+| `complete_erasures` compares a copy's wall time with a credential time that can be ahead, and could erase a valid copy | Read |
+
+## Access and HTTP
+
+| Lead | Evidence |
+|---|---|
+| Revoking a federation's owner token also revokes a token that a cluster owner of the same name created under 0.5.0 | Seen |
+| Behind nginx, a pause, a hold and 429 lose the client's deadline extension, and a 307 with `X-Forwarded-For` becomes 504 | Read |
+| `list_descendants` loses a chain whose middle token was evicted, and `apply_check` calls it for each revoked token | Read |
+| The audit entry and the output of a revocation name no descendant | Read |
+
+## Client library
+
+| Lead | Evidence |
+|---|---|
+| `fit` raises `NotImplementedError` for a frozen `float4_e2m1fn_x2` or `complex32` tensor, unlike 0.5.0 (`FrozenTensors.restore_values`) | Seen |
+| For a scripted module with BatchNorm, `fit` uploads other bytes than the `sync` loop, and it cannot run a `torch.export` module. 0.5.0 does the same | Seen |
+| A non-persistent buffer is restored without the attribute that describes it, as in dynamic RoPE | Seen |
+| A node's 504 counts as an upload's progress, so the client returns to that node once before it fails over | Read |
+| `_Snapshot` rewinds all containers of an object with `step`, such as a queue that another thread fills | Read |
+| A state directory from between a backup and the loss counts as continued, and reuses acknowledged sequences (`reconcile_state`) | Read |
+| A client whose first call after a restore is `upload()`, and which then restarts, does not learn a larger cluster | Read |
+| A refused upload with a new key evicts the 64th newest key (`add_pending_upload`) | Read |
+| Two state directories with one credentials file have separate locks, so one can overwrite the other's valid token | Read |
+
+## Weights
+
+| Lead | Evidence |
+|---|---|
+| Fast trainers with a cosine of 0.86 beside a slower group lose their isolation: RMSE 0.381 against 0.123 in 0.5.0 on a node, and worse in 4 of 4 seeds in one process. The cause is unknown | Seen |
+| Small clients that sync a fifth as often as six large ones have 1.0 to 1.7 times the fleet error of 0.5.0 | Seen in one process |
+
+## Store agent
+
+| Lead | Evidence |
+|---|---|
+| For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0 (`_collect_errors`) | Seen |
+| A lasting price cut of three days' age, after a short one 40 days ago, gives an order of 1,136 for a demand of 2,240 (0.5.0: 2,172) | Seen |
+| A product that moved to one weekday 24 days ago gives 934 for 480 (0.5.0: 836), with `check` set | Seen |
+| With both secret files unreadable, a store asks for no model and misses a rollback | Seen |
+| A prepended full export with the date span of an older one loses to it. 0.5.0 does the same | Seen |
+| Credentials for a new federation of the same name in another cluster make every cycle exit with 1 (`open_state`) | Seen |
+| After a restore has lost its `--like` model, an opening store replaces its levels by empty ones, and `restore` does not name it | Seen |
+| A kill before the secret is written, or the loss of both secret files, gives a new full secret (`_load_secret`) | Read |
+
+## Tests that notice less than before
+
+| Test | What it would miss |
+|---|---|
+| The `resume_federation` helpers of the tests and of the fault suite | A needless demand for `--take-over` or a training statement, since they always pass them |
+| `test_any_request_is_reached` | Too many refusals because nodes are down |
+| `test_influence` | A bound between 55 and 80 units with votes |
+| `test_integrity` | A nesting depth of 5,000, which became 1,000,000 for newer Pythons |
+| `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
+| `test_restore_repeats_later_partitions_and_can_discard_later_training` | A wrong command in the output of `restore`, which it used to run |
+| `_is_unblended_upload` in `faults/replacement_checker.py` | A rollback to an own upload that is not the latest one at the point |
+| The rehearsal tests | The 401 of an erased client, since a rehearsal answers real tokens with 503 |
