@@ -121,7 +121,7 @@ class BackupDirectory:
     async def delete_unlisted_objects(self, manifest: Manifest, names: set[str]) -> None:
         """An object with a later number may be a running writer's, and an early one the predecessor's."""
         number, unlisted_names = (
-            get_object_number(manifest.client_names[-1]),
+            manifest.get_number(),
             names - manifest.list_object_names(),
         )
         inherited_number = manifest.predecessor.last_number if manifest.predecessor else 0

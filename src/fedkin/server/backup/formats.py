@@ -168,6 +168,10 @@ class Manifest(Struct, kw_only=True):
     """The ledger time at which the last complete scrub began, or at which the backup began."""
     scrub: ScrubCursor | None = None
 
+    def get_number(self) -> int:
+        """The last of `client_names` is the manifest's own object."""
+        return get_object_number(self.client_names[-1])
+
     def list_definition_names(self) -> list[str]:
         return list(filter(None, (self.definition_name, self.definition_copy_name)))
 
@@ -176,7 +180,7 @@ class Manifest(Struct, kw_only=True):
 
     def list_later_manifests(self, names: set[str]) -> list[str]:
         """Return those of the listing `names` that `select_manifest` has skipped as damaged."""
-        number = get_object_number(self.client_names[-1])
+        number = self.get_number()
         return sorted(each for each in names if is_manifest(each) and get_object_number(each) > number)
 
     def list_object_names(self) -> set[str]:

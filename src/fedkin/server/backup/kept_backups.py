@@ -17,7 +17,7 @@ from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.compaction import CompactionPolicy
 from fedkin.server.backup.directory import BackupDirectory
 from fedkin.server.backup.draft import Draft
-from fedkin.server.backup.formats import ClientPage, Manifest, Segment, get_object_number
+from fedkin.server.backup.formats import ClientPage, Manifest, Segment
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.node import Node
 from fedkin.server.transfer.exporter import ROWS_PER_PAGE
@@ -70,9 +70,7 @@ async def erase_clients(
             client.has_erased_input |= bool(
                 client.model and upload_ids.intersection(client.model.get_upload_ids())
             )
-        draft = _ErasureDraft(
-            node, federation.name, directory, get_object_number(manifest.client_names[-1]) + 1, slots
-        )
+        draft = _ErasureDraft(node, federation.name, directory, manifest.get_number() + 1, slots)
         await _write_successor(draft, directory, manifest, federation, clients)
     if latest := await directory.select_manifest(names := await directory.list_names()):
         await directory.delete_unlisted_objects(latest, names)

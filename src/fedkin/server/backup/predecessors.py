@@ -23,7 +23,6 @@ from fedkin.server.backup.formats import (
     Predecessor,
     Segment,
     SegmentContent,
-    get_object_number,
 )
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.transfer.backfill_importer import convert_models
@@ -190,7 +189,7 @@ async def _list_inherited_segments(
         directory = source.directory.open_sibling(predecessor.claim_index)
         is_earlier = directory.backup_id < source.directory.backup_id or (
             directory.backup_id == source.directory.backup_id
-            and 0 < predecessor.last_number < get_object_number(manifest.client_names[-1])
+            and 0 < predecessor.last_number < manifest.get_number()
         )
         if is_earlier and (earlier := await _find_manifest(directory, predecessor.last_number)):
             conversions = Conversion(predecessor), *source.conversions

@@ -123,7 +123,7 @@ class RestoreStarter:
         if progress.is_damaged or not progress.is_verified:
             raise _create_refusal(name, "its backup is damaged or unchecked, and the nodes are rewriting it")
         # The owner can confirm one more manifest while this request runs.
-        is_behind = get_object_number(manifest.client_names[-1]) < get_object_number(progress.manifest_name)
+        is_behind = manifest.get_number() < get_object_number(progress.manifest_name)
         is_old = time.time() - progress.time_s > MAX_BACKUP_LAG_S
         if backup_id.claim_index == chain.first_index and is_behind and is_old:
             raise _create_refusal(name, f"its backup lacks the manifest {progress.manifest_name}")

@@ -174,7 +174,7 @@ class BackupWriter:
         await self._directory.delete_unlisted_objects(confirmed, names)
         if self._needs_listing:
             await self._directory.remove_partial_objects()
-        number = get_object_number(confirmed.client_names[-1])
+        number = confirmed.get_number()
         self._needs_listing = any(get_object_number(each) > number for each in names)
 
     async def _copy_backlog(self, draft: Draft, *, frees_space_first: bool) -> bool:
