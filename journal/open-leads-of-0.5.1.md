@@ -110,8 +110,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 |---|---|
 | The `resume_federation` helpers of the tests and of the fault suite | A needless demand for `--take-over` or a training statement, since they always pass them |
 | `test_any_request_is_reached` | Too many refusals because nodes are down |
-| `test_influence` | A bound between 55 and 80 units with votes |
-| `test_integrity` | A nesting depth of 5,000, which became 1,000,000 for newer Pythons |
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
 | `test_restore_repeats_later_partitions_and_can_discard_later_training` | A wrong command in the output of `restore`, which it used to run |
 | `_is_unblended_upload` in `faults/replacement_checker.py` | A rollback to an own upload that is not the latest one at the point |
