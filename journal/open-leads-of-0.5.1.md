@@ -65,10 +65,7 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| Revoking a federation's owner token also revokes a token that a cluster owner of the same name created under 0.5.0 | Seen |
 | Behind nginx, a pause, a hold and 429 lose the client's deadline extension, and a 307 with `X-Forwarded-For` becomes 504 | Read |
-| `list_descendants` loses a chain whose middle token was evicted, and `apply_check` calls it for each revoked token | Read |
-| The audit entry and the output of a revocation name no descendant | Read |
 
 ## Client library
 

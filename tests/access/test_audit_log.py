@@ -18,6 +18,7 @@ from tests.access.test_roles import list_operations, send_request
 from tests.archive import clusters
 from tests.http.raw_client import RawClient, create_parameters, read_response
 from tests.ledger.records import LedgerDriver
+from tests.server.test_slow_blends import create_patched_command
 from tests.transfer.commands import run_command, suspend_federation
 
 
@@ -115,6 +116,29 @@ def test_token_that_is_revoked_before_the_end_of_its_body_changes_nothing():
             connection.sendall(body)
             read_response(connection).assert_error(401, "authentication_failed", "revoked")
         assert not cluster.admin.list_clients("chain")
+
+
+def test_token_cannot_displace_its_own_audit_entry():
+    command = create_patched_command("from fedkin.ledger import audit_log\naudit_log.MAX_LOG_BYTES = 40_000")
+    with LocalCluster(1, node_command=command) as cluster:
+        clusters.create_federation(cluster)
+        alice, bob = (RawClient(cluster, cluster.admin.create_token(each, "operator")[0]) for each in "ab")
+        path = "/v1/federations/chain/clients/{}/credential"
+        assert alice.send("DELETE", path.format("a")).status in (202, 204)
+        responses = [alice.send("DELETE", path.format("missing")) for _ in range(300)]
+        assert {bob.send("DELETE", path.format("missing")).status for _ in range(10)} == {404}
+        assert read_entries(cluster, actor="a", client_ids=["a"])
+        responses[-1].assert_error(403, "permission_denied", "audit log")
+        cluster.admin.revoke_token("a")
+
+
+def test_changes_that_are_mostly_old_do_not_count_as_a_flood(monkeypatch):
+    monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
+    log = audit_log.AuditLog()
+    fields = {"time_s": 0.0, "kind": "change", "actor": "a", "address": "", "node_index": 0, "operation": ""}
+    for entry_id in range(1000):
+        log.add_entry(AuditEntry(entry_id=entry_id, **fields), 0, "/a")
+    assert log.is_flooded("/a", 0) and not log.is_flooded("/a", 990) and not log.is_flooded("/b", 0)
 
 
 def test_entry_survives_the_loss_of_its_node_and_a_restart_of_all():

@@ -25,6 +25,7 @@ from tests.archive import clusters
 from tests.archive.test_continuous_backup import SETTINGS, restore_archive, wait_for_backup
 from tests.http.raw_client import RawClient, create_name, create_parameters
 from tests.ledger.records import LedgerDriver
+from tests.server.test_slow_blends import create_patched_command
 from tests.transfer.commands import resume_federation, run_command
 
 MONTH_S = 30 * 86_400
@@ -130,6 +131,35 @@ def test_expired_token_permits_only_its_renewal(cluster, tmp_path):
     store.send("x " * 65, path="/token").assert_error(400, "invalid_request")
     assert store.sync().version == 1
     store.send(token, path="/token").assert_error(401, "authentication_failed")
+
+
+def test_holder_of_a_copy_cannot_renew_back_to_the_copied_token(cluster, tmp_path):
+    (store := Store(cluster, tmp_path)).renew_token()
+    copied = store.load_tokens().current
+    own = generate_renewed_token(store.send(copied, path="/token").json["time_ms"])
+    assert store.send(copied, "PUT", "/token", {"token": own}).status == 204
+    store.send(own, "PUT", "/token", {"token": copied}).assert_error(400, "invalid_request")
+    with pytest.raises(AuthenticationError):
+        store.sync()
+
+
+def test_token_that_has_expired_over_a_year_ago_cannot_be_renewed(tmp_path):
+    (offset_path := tmp_path / "offset").write_text("0")
+    statements = f"""
+import pathlib, time
+from fedkin.server.state import authentication
+offset_path = pathlib.Path({str(offset_path)!r})
+authentication.get_time_ms = lambda: time.time_ns() // 10**6 + 86_400_000 * int(offset_path.read_text())
+"""
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        store = Store(cluster, tmp_path)
+        old = generate_renewed_token(1)  # As after a restore, its client was active later.
+        assert store.send(store.credentials.token, "PUT", "/token", {"token": old}).status == 204
+        offset_path.write_text("394")
+        assert store.send(old, path="/token").status == 200
+        offset_path.write_text("396")
+        body = {"token": generate_renewed_token(2)}
+        store.send(old, "PUT", "/token", body).assert_error(401, "authentication_failed", "rotate")
 
 
 @pytest.mark.parametrize("is_applied", [False, True])

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -19,6 +20,7 @@ from fedkin.testing import LocalCluster
 from tests.archive import clusters
 from tests.http.raw_client import RawClient, create_parameters
 from tests.ledger.records import LedgerDriver
+from tests.server.test_slow_blends import create_patched_command
 from tests.transfer.commands import copy_data_directory, run_command, suspend_federation
 
 
@@ -293,6 +295,118 @@ def test_token_ends_with_the_expiry_or_revocation_of_its_creator():
         cluster.admin.revoke_token("alice")
         assert [get_status(cluster, each) for each in (creator, child, grandchild)] == [401] * 3
         assert [get_status(cluster, each) for each in (namesake, unrelated)] == [200] * 2
+
+
+def test_revocation_names_the_client_tokens_that_it_has_issued_and_ends_them_on_request():
+    with LocalCluster(1) as cluster:
+        clusters.create_federation(cluster)
+        cluster.create_federation("deleted", create_parameters(size=4))
+        child, _ = create_with_token(cluster, cluster.admin.create_token("alice", "owner")[0], "job")
+        with AdminClient(cluster.endpoints, child) as job:
+            issued = [job.rotate_client("chain", "a"), *job.enroll_clients("chain", ["c", "d", "e"])]
+            job.enroll_clients("deleted", ["x"])
+            with pytest.raises(ConflictError):
+                job.enroll_clients("chain", ["b"])
+        rotated = cluster.admin.rotate_client("chain", "d")
+        cluster.admin.revoke_client("chain", "e")
+        cluster.admin.delete_federation("deleted", confirm="deleted")
+
+        def list_statuses():
+            return [
+                get_status(cluster, each.token, path=f"/v1/federations/chain/clients/{each.client_id}")
+                for each in (*issued[:2], rotated)
+            ]
+
+        output = run_command(cluster, "token", "revoke", "alice", exit_code=1)
+        assert "Revoked job" in output and "issued: a c\n" in output and "--revoke-clients" in output
+        assert get_status(cluster, child) == 401
+        run_command(cluster, "token", "revoke", "alice", "--keep-clients")
+        assert list_statuses() == [200, 200, 200]
+        run_command(cluster, "token", "revoke", "alice", "--revoke-clients")
+        assert list_statuses() == [401, 401, 200] and cluster.admin.find_client("chain", "b").token_hash
+        run_command(cluster, "token", "revoke", "alice")
+        entry = next(each for each in cluster.admin.iterate_audit_log() if each.operation == "revoke_token")
+        assert json.loads(entry.details)["descendants"] == ["job"]
+
+
+AT_LEVEL_1 = """
+from fedkin.ledger import levels
+levels.MAX_LEVEL = 1
+"""
+WITHOUT_DESCENDANTS = """
+from fedkin.server.operations import tokens
+tokens.find_descendants = lambda *arguments: []
+"""
+DELAY_REQUEST = """
+import asyncio, pathlib
+from fedkin.ledger.ledger import Ledger
+commit = Ledger.commit
+
+async def delay_commit(self, record, *arguments, **options):
+    if {condition}:
+        pathlib.Path({marker!r}).touch()
+        while pathlib.Path({marker!r}).exists():
+            await asyncio.sleep(0.01)
+    return await commit(self, record, *arguments, **options)
+
+Ledger.commit = delay_commit
+"""
+
+
+@pytest.mark.parametrize("statements", [AT_LEVEL_1, AT_LEVEL_1 + WITHOUT_DESCENDANTS], ids=["new", "0.5.0"])
+def test_revocation_before_level_2_ends_the_descendants_but_not_those_of_a_namesake(statements):
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        namesake, _ = cluster.admin.create_token("ci", "owner")
+        creator, _ = cluster.admin.create_token("ci", "owner", federation="chain")
+        unrelated, _ = create_with_token(cluster, namesake, "report", federation="chain")
+        child, _ = create_with_token(cluster, creator, "job", federation="chain")
+        grandchild, _ = create_with_token(cluster, child, "step", federation="chain")
+        cluster.admin.revoke_token("ci", federation="chain")
+        assert [get_status(cluster, each) for each in (child, grandchild, unrelated)] == [401, 401, 200]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "getattr(record, 'token', None) and record.token.name == 'late'",
+        "getattr(record, 'entry', None) and record.entry.actor == 'alice' and not record.revision",
+    ],
+    ids=["creation", "audit entry"],
+)
+def test_request_that_is_delayed_beyond_the_revocation_of_its_token_has_no_effect(tmp_path, condition):
+    marker = tmp_path / "delayed"
+    statements = AT_LEVEL_1 + DELAY_REQUEST.format(condition=condition, marker=str(marker))
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        clusters.create_federation(cluster)
+        alice = RawClient(cluster, cluster.admin.create_token("alice", "owner")[0])
+        body = json.dumps({"name": "late", "role": "owner", "token_hash": hash_token("fkt1_late")}).encode()
+        request = "DELETE", "/v1/federations/chain/clients/a/credential"
+        if "late" in condition:
+            request = "POST", "/v1/tokens", body
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(alice.send, *request)
+            wait_until(marker.exists, "the request is delayed")
+            cluster.admin.revoke_token("alice")
+            marker.unlink()
+            future.result().assert_error(401, "authentication_failed")
+        assert get_status(cluster, "fkt1_late") == 401 and cluster.admin.find_client("chain", "a").token_hash
+
+
+def test_limit_evicts_no_token_that_links_an_older_token_to_its_ancestor():
+    driver = LedgerDriver(1)
+
+    def create_token(index, name, created_by, expires_at_ms=None):
+        token = Token(32 * f"{index:02x}", name, "owner", "chain", "", created_by, 2, expires_at_ms)
+        assert driver.apply(TokenRecord(token)).verdict is Verdict.APPLIED
+
+    create_token(0, "alice", "admin")
+    create_token(1, "middle", "alice", expires_at_ms=1)
+    create_token(2, "job", "middle")
+    for index in range(3, 2 * MAX_FEDERATION_TOKEN_COUNT):
+        create_token(index, "short", "admin", expires_at_ms=1)
+    driver.apply(TokenRevocationRecord(32 * "00"))
+    assert driver.cluster.tokens[32 * "02"].is_revoked
 
 
 def test_start_from_old_disks_revokes_the_tokens_that_a_revoked_one_has_created(tmp_path):

@@ -4,10 +4,6 @@ import tomllib
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
-from fedkin.ledger import audit_log
-from fedkin.ledger.records import AuditRecord
-from fedkin.ledger.replica import open_replica
-from fedkin.protocol.audit_log import AuditEntry
 from fedkin.testing import LocalCluster
 from tests.access.test_renewal import Store
 from tests.archive.clusters import create_federation, restore_backup
@@ -33,15 +29,6 @@ def test_operator_cannot_read_parameters_through_a_rotation(tmp_path):
         check_behavior(response.status != 200, "an operator has downloaded a model")
 
 
-@mark_known_issue("a client's token does not record who has issued it")
-def test_revocation_of_a_named_token_ends_the_client_tokens_that_it_has_issued(tmp_path):
-    with LocalCluster(1) as cluster:
-        client = rotate_as_operator(cluster, tmp_path / "operator.toml")
-        assert client.send("GET").status == 200
-        run_command(cluster, "token", "revoke", "helpdesk")
-        check_behavior(client.send("GET").status == 401, "the revoked operator still acts as the client")
-
-
 @mark_known_issue("no saved state has the renewal")
 def test_restore_without_an_archive_revives_no_renewed_token(tmp_path):
     with LocalCluster(1, archive=None) as cluster:
@@ -54,23 +41,3 @@ def test_restore_without_an_archive_revives_no_renewed_token(tmp_path):
         store.use_cluster(restored)
         response = store.send(store.credentials.token, path="/model")
         check_behavior(response.status != 200, "the replaced token reads its model")
-
-
-@mark_known_issue("the full log drops the oldest entries of the token with the most")
-def test_token_cannot_displace_its_own_audit_entry(monkeypatch, tmp_path):
-    monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
-    replica = open_replica(tmp_path / "ledger.sqlite", 1)
-    for position in range(1, 1000):
-        entry = AuditEntry(
-            entry_id=position,
-            time_s=0.0,
-            kind="change",
-            actor="alice",
-            address="",
-            node_index=0,
-            operation="erase_client" if position == 1 else "update_settings",
-        )
-        replica.machine.apply(position, AuditRecord(entry, 0, "alice"))
-        assert position in replica.state.audit_log.rows
-    replica.database.close()
-    check_behavior(1 in replica.state.audit_log.rows, "the entry of the erasure is gone")

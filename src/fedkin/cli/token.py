@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from fedkin.cli.client_list import describe_client_ids
 from fedkin.cli.options.admin import format_time, json_option, pass_admin_client, print_json, print_table
 from fedkin.cli.options.parameter_types import FILE_PATH
 from fedkin.cli.options.settings import parse_lifetime
@@ -105,11 +106,35 @@ def list_tokens(admin: AdminClient, as_json: bool) -> None:
 @command.command("revoke")
 @click.argument("name")
 @click.option("--federation", metavar="NAME", help="The token's federation, if several have such a token.")
+@click.option(
+    "--revoke-clients/--keep-clients",
+    "revokes_clients",
+    default=None,
+    help="Whether to revoke the clients whose tokens it has issued. Its holder may have kept those tokens.",
+)
 @pass_admin_client
-def revoke_token(admin: AdminClient, name: str, federation: str | None) -> None:
+def revoke_token(admin: AdminClient, name: str, federation: str | None, revokes_clients: bool | None) -> None:
     """Revoke a token, and all that were created with it.
 
-    Exits with 0 only once that is archived, and no node accepts them.
+    Exits with 0 only once that is archived, no node accepts them, and no client token that they have issued
+    is valid, unless you keep those.
     """
-    admin.revoke_token(name, federation=federation)
-    click.echo(f"Revoked {name}, and any token that was created with it")
+    descendants, issued_client_ids = admin.revoke_token(name, federation=federation)
+    click.echo(f"Revoked {name}")
+    for token in descendants:
+        click.echo(f"Revoked {token.name}, which {token.created_by} has created")
+    for federation_name, client_ids in issued_client_ids.items():
+        if revokes_clients:
+            for client_id in client_ids:
+                admin.revoke_client(federation_name, client_id, should_wait=False)
+            admin.wait_for_changes(federation_name)
+            click.echo(f"Revoked {describe_client_ids(client_ids)} of {federation_name}")
+        else:
+            click.echo(
+                f"Clients of {federation_name} with a token that it has issued: {' '.join(client_ids)}"
+            )
+    if issued_client_ids and revokes_clients is None:
+        raise click.ClickException(
+            f"{name} is revoked, but its holder may have kept those clients' tokens. Rotate them, or repeat "
+            "the command with --revoke-clients, or with --keep-clients if you trust the holder"
+        )

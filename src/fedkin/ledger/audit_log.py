@@ -11,6 +11,8 @@ from fedkin.protocol.audit_log import AuditEntry
 MAX_LOG_BYTES = 24 * 2**20
 MAX_REFUSAL_BYTES = 2**20
 """Refusals have their own limit, so they never displace another entry."""
+MAX_FLOODED_USAGE = 3 / 4
+"""The rest of the log takes other tokens' entries, which would otherwise displace those of a flood."""
 
 
 class AuditRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -75,6 +77,18 @@ class AuditLog:
             _, federation = max((size_bytes, name) for name, size_bytes in self._refusal_bytes.items())
             changed_ids.append(self._remove_oldest(("refusal", federation)))
         return changed_ids + self._remove_excess()
+
+    def is_flooded(self, scope: str, min_entry_id: int) -> bool:
+        """Whether the changes of `scope` would lose the next entry, and most ids exceed `min_entry_id`."""
+        group, totals = self._groups.get(("change", scope)), self._federation_bytes
+        if not group or totals.total() < MAX_FLOODED_USAGE * MAX_LOG_BYTES:
+            return False
+        siblings = (each for each in self._groups.values() if each.federation == group.federation)
+        return (
+            totals[group.federation or ""] == max(totals.values())
+            and group.size_bytes == max(each.size_bytes for each in siblings)
+            and 2 * sum(each > min_entry_id for each in group.entry_ids) > len(group.entry_ids)
+        )
 
     def list_rows(self, after_id: int, limit: int) -> list[AuditRow]:
         return [self.rows[each] for each in heapq.nsmallest(limit, filter(after_id.__lt__, self.rows))]

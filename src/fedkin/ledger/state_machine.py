@@ -224,9 +224,9 @@ class StateMachine:
             case TokenRecord():
                 return Outcome(tokens.apply_creation(state.cluster, record))
             case TokenRevocationRecord():
-                return Outcome(tokens.apply_revocation(state.cluster, record))
+                return Outcome(tokens.apply_revocation(state, record))
             case TokenCheckRecord():
-                return Outcome(tokens.apply_check(state.cluster, record))
+                return Outcome(tokens.apply_check(state, record))
             case ManifestRecord():
                 return Outcome(archive.apply_manifest(state, changes, record))
             case ChainConflictRecord():

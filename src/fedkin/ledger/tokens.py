@@ -2,7 +2,7 @@
 
 import msgspec
 
-from fedkin.protocol.tokens import TOKEN_ID_LENGTH, Role
+from fedkin.protocol.tokens import TOKEN_ID_LENGTH, Role, TokenInfo, TokenState
 
 
 class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -32,3 +32,16 @@ class Token(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def has_ended(self, time_ms: int) -> bool:
         return self.is_revoked or self.is_expired(time_ms)
+
+    def get_info(self, state: TokenState = "valid") -> TokenInfo:
+        return TokenInfo(
+            self.token_id,
+            self.name,
+            self.role,
+            self.federation,
+            state,
+            self.created_by,
+            self.created_at_ms / 1000,
+            None if self.expires_at_ms is None else self.expires_at_ms / 1000,
+            self.creator_id,
+        )

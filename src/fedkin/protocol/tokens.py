@@ -1,9 +1,14 @@
 """Named tokens: their roles, their format, and the JSON messages of their routes."""
 
 import secrets
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from typing import Annotated, Literal, TypeAlias, get_args
 
+import msgspec
 from msgspec import Meta, Struct
+
+from fedkin.protocol.audit_log import AuditEntry
 
 Role: TypeAlias = Literal["viewer", "operator", "owner"]
 """Each role can do what the previous ones can."""
@@ -40,7 +45,46 @@ class TokenInfo(Struct, frozen=True):
     created_by: str
     created_at_s: float
     expires_at_s: float | None
+    creator_id: str = ""
+    """The `token_id` of `created_by`. Empty for the admin token, and for a token from before level 2."""
+
+
+class _CreationDetails(Struct, frozen=True):
+    name: str
 
 
 def generate_named_token() -> str:
     return NAMED_TOKEN_PREFIX + secrets.token_urlsafe(32)
+
+
+def list_descendants(
+    tokens: Sequence[TokenInfo], ancestor_ids: Collection[str], entries: Iterable[AuditEntry]
+) -> list[TokenInfo]:
+    """Return those of `tokens`, oldest first, that were created with an ancestor, directly or through others.
+
+    A token without `creator_id` descends from the actor of its creation in the audit log's `entries`. Without
+    that entry, it descends from the latest owners named `created_by`, in its federation and in the cluster.
+    """
+    creations: dict[tuple[str | None, str | None, str], list[AuditEntry]] = {}
+    needs_entries = any(not each.creator_id and each.created_by != ADMIN_TOKEN_NAME for each in tokens)
+    for entry in entries if needs_entries else ():
+        if entry.operation == "create_token":
+            with suppress(msgspec.DecodeError):
+                name = msgspec.json.decode(entry.details, type=_CreationDetails).name
+                creations.setdefault((entry.actor, entry.federation, name), []).append(entry)
+    lineage_ids: set[str | None] = set(ancestor_ids)
+    owner_ids: dict[tuple[str | None, str], str] = {}
+    descendants = []
+    for token in tokens:
+        logged = creations.get((token.created_by, token.federation, token.name), [])
+        logged = [each for each in logged if each.time_s <= token.created_at_s]
+        if token.creator_id or logged:
+            creator_ids = [token.creator_id or max(logged, key=lambda each: each.entry_id).token_id]
+        else:
+            creator_ids = [owner_ids.get((each, token.created_by)) for each in (None, token.federation)]
+        if token.token_id not in lineage_ids and not lineage_ids.isdisjoint(creator_ids):
+            lineage_ids.add(token.token_id)
+            descendants.append(token)
+        if token.role == "owner":
+            owner_ids[token.federation, token.name] = token.token_id
+    return descendants

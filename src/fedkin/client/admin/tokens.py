@@ -2,12 +2,16 @@
 
 import time
 from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
 
 from fedkin.client.admin.api import ARCHIVE_TIMEOUT_S, AdminApi, ChangePendingError, create_json_request
 from fedkin.client.http.transport import Request, decode_json
 from fedkin.protocol.archive import PendingChanges
 from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, AuditEntry, AuditPage
-from fedkin.protocol.errors import AuthenticationError, ConflictError, NotFoundError
+from fedkin.protocol.errors import AuthenticationError, ConflictError, InvalidRequestError, NotFoundError
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.tokens import (
     DEFAULT_LIFETIME_S,
@@ -16,7 +20,24 @@ from fedkin.protocol.tokens import (
     TokenInfo,
     TokenRequest,
     generate_named_token,
+    list_descendants,
 )
+
+_ENDED_STATES = ("revoked", "expired")
+_REFUSAL_CODES = {
+    each.code for each in (AuthenticationError, ConflictError, InvalidRequestError, NotFoundError)
+}
+
+
+class TokenRevocation(NamedTuple):
+    descendants: list[TokenInfo]
+    """The tokens that were created with the revoked one. They are revoked too."""
+    issued_client_ids: dict[str, list[str]]
+    """By federation, the clients whose valid token was issued with any of the revoked tokens."""
+
+
+def _is_rotation(entry: AuditEntry) -> bool:
+    return bool(msgspec.json.decode(entry.details or "{}").get("replace"))
 
 
 class TokenApi(AdminApi):
@@ -36,10 +57,11 @@ class TokenApi(AdminApi):
     def list_tokens(self) -> list[TokenInfo]:
         return self._fetch_message(Request("GET", "/v1/tokens"), list[TokenInfo])
 
-    def revoke_token(self, name: str, *, federation: str | None = None) -> None:
+    def revoke_token(self, name: str, *, federation: str | None = None) -> TokenRevocation:
         """Revoke the newest token of this name. `federation` selects among several federations' tokens.
 
-        It returns once the archive has the revocation and no node accepts the token.
+        It returns once the archive has the revocation and no node accepts the token or one that was
+        created with it. The client tokens that they have issued stay valid, and the result names them.
         """
         tokens = {
             each.federation: each
@@ -53,6 +75,7 @@ class TokenApi(AdminApi):
         token = tokens.pop(None, None) or tokens.popitem()[1]
         try:
             self._revoke_until_complete(name, token.token_id)
+            descendants, entries = self._revoke_descendants(token)
         except AuthenticationError as error:
             if hash_token(self._token)[:TOKEN_ID_LENGTH] != token.token_id:
                 raise
@@ -60,13 +83,14 @@ class TokenApi(AdminApi):
                 f"token {name!r} has revoked itself, and cannot wait until that is complete: repeat the "
                 "revocation with another token"
             ) from error
-        ended_states = ("revoked", "expired")
-        others = [key for key, each in tokens.items() if each.state not in ended_states]
-        if others and token.state in ended_states:
+        others = [key for key, each in tokens.items() if each.state not in _ENDED_STATES]
+        if others and token.state in _ENDED_STATES:
             raise ConflictError(
                 f"the cluster's token {name!r} was already {token.state}, but federation {others[0]!r} has "
                 "one of that name: name the federation to revoke it"
             )
+        token_ids = {each.token_id for each in (token, *descendants)}
+        return TokenRevocation(descendants, self._list_issued_clients(token_ids, entries))
 
     def iterate_audit_log(self, *, start_time_s: float = 0.0) -> Iterator[AuditEntry]:
         """Yield the entries from the Unix time `start_time_s` on, oldest first."""
@@ -75,6 +99,37 @@ class TokenApi(AdminApi):
             page = self._fetch_message(Request("GET", f"/v1/audit-log?after_id={after_id}"), AuditPage)
             yield from (each for each in page.entries if each.time_s >= start_time_s)
             after_id = page.next_after_id
+
+    def _revoke_descendants(self, token: TokenInfo) -> tuple[list[TokenInfo], list[AuditEntry]]:
+        """A node of release 0.5.0 revokes only the named token. Also return the audit log afterwards."""
+        while True:
+            tokens, entries = self.list_tokens(), list(self.iterate_audit_log())
+            descendants = list_descendants(tokens, [token.token_id], entries)
+            if not (remaining := [each for each in descendants if each.state not in _ENDED_STATES]):
+                return descendants, entries
+            for each in remaining:
+                self._revoke_until_complete(each.name, each.token_id)
+
+    def _list_issued_clients(self, token_ids: set[str], entries: list[AuditEntry]) -> dict[str, list[str]]:
+        """A client is listed until its revocation, or a rotation by another token. A renewal ends nothing."""
+        client_ids: dict[str, set[str]] = {}
+        for entry in entries:
+            if entry.operation != "set_credentials" or not entry.federation:
+                continue
+            if entry.token_id in token_ids:
+                if entry.outcome not in _REFUSAL_CODES:
+                    client_ids.setdefault(entry.federation, set()).update(entry.client_ids)
+            elif entry.outcome == "ok" and entry.federation in client_ids and _is_rotation(entry):
+                client_ids[entry.federation].difference_update(entry.client_ids)
+        issued_ids = {}
+        for name, ids in client_ids.items():
+            with suppress(NotFoundError):
+                clients = self.list_clients(name) if ids else []
+                if valid_ids := [
+                    each.client_id for each in clients if each.token_hash and each.client_id in ids
+                ]:
+                    issued_ids[name] = valid_ids
+        return issued_ids
 
     def _revoke_until_complete(self, name: str, token_id: str) -> None:
         deadline = time.monotonic() + ARCHIVE_TIMEOUT_S

@@ -153,7 +153,7 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     chains.end_chain(state, federation, "suspended" if record.creation_attempt_id else "deleted")
     state.remove_federation(federation)
     cluster = state.cluster
-    revoke_foreign_tokens(cluster, federation)
+    revoke_foreign_tokens(state, federation)
     if location := federation.lifecycle.suspended_location:
         cluster.locations[record.federation] = location
     progress = federation.lifecycle.imported

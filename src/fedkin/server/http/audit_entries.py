@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from fedkin.ledger.rules.tokens import find_descendants
 from fedkin.ledger.state import LedgerState
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT
 from fedkin.protocol.audit_log import AuditEntry, EntryKind
@@ -64,6 +65,8 @@ def describe_request(
     for token in state.cluster.tokens.values() if "token_id" in request.parameters else ():
         if token.token_id == fields["token_id"] and principal.can_see(token.federation):
             fields |= {"name": token.name, "federation": token.federation}
+            if descendants := find_descendants(state, [token]):
+                fields["descendants"] = [each.name for each in descendants]
     federation = principal.federation or fields.get("federation")
     target = state.federations.get(federation) if isinstance(federation, str) else None
     details = {name: value for name, value in fields.items() if name not in _OMITTED_FIELDS}

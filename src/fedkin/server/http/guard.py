@@ -74,8 +74,6 @@ class Guard:
 
         async def record_request(body: bytes) -> None:
             nonlocal opened
-            if body:  # The token may have been revoked while the body arrived.
-                await authenticate_principal(context, request.token, allows_stale=True)
             entry = create_entry(request, kind, handler.__name__, context.config.node_index)
             json_body = b"" if route.request_type in (bytes, MSGPACK_TYPE) else body
             entry = describe_request(entry, request, principal, json_body, context.state)
@@ -83,15 +81,17 @@ class Guard:
             key = principal, entry.address, entry.forwarded_for, request.path, request.query_string
             is_shared = is_bulk and self._node.is_serving  # A shared entry needs no commit.
             opened = await self.audit_writer.record_request(entry, principal, key if is_shared else None)
+            # A revocation may have come first, while the body arrived or this node was paused.
+            await authenticate_principal(context, request.token, allows_stale=True)
             if json_body:  # A handler skips unknown fields, so it could apply a body that the entry lacks.
                 decode_json("body", json_body, object)
 
-        if route.request_type is None:
-            await record_request(b"")
-        else:
-            request.on_body = record_request
         outcome = FedkinError.code
         try:
+            if route.request_type is None:
+                await record_request(b"")
+            else:
+                request.on_body = record_request
             response = await handler(request)
             outcome = "ok"
             return response

@@ -36,7 +36,7 @@ class RenewalRoutes:
         runtime, _ = get_client(self._context, request.caller)
         status = TokenStatus(
             _find_valid_token(request)[0],
-            get_time_ms(),
+            max(get_time_ms(), _get_min_time_ms(request)),
             runtime.federation.settings.token_lifetime_s,
             request.caller.is_renewal_due,
         )
@@ -56,7 +56,9 @@ class RenewalRoutes:
         federation, time_ms = runtime.federation, get_token_time_ms(token)
         if not federation.settings.token_lifetime_s:
             raise ConflictError(f"federation {caller.federation!r} has no token_lifetime_s")
-        if time_ms is None or time_ms > get_time_ms() + MAX_CLOCK_SKEW_MS:
+        min_time_ms = _get_min_time_ms(request)
+        max_time_ms = max(get_time_ms() + MAX_CLOCK_SKEW_MS, min_time_ms)
+        if time_ms is None or not min_time_ms <= time_ms <= max_time_ms:
             raise InvalidRequestError(
                 "token is invalid: expected fk2_TIME_SECRET with the time_ms of GET /token"
             )
@@ -89,3 +91,9 @@ class RenewalRoutes:
 def _find_valid_token(request: Request) -> tuple[int, str]:
     tokens = enumerate(split_tokens(request.token))
     return next(each for each in tokens if hash_token(each[1]) == request.caller.token_hash)
+
+
+def _get_min_time_ms(request: Request) -> int:
+    """Of the next token. The holder of a copy could otherwise return to the copied token unnoticed."""
+    time_ms = get_token_time_ms(_find_valid_token(request)[1])
+    return 0 if time_ms is None else time_ms + 1

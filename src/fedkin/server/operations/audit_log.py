@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from fedkin.ledger.records import AuditRecord
 from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, UNKNOWN_OUTCOME, AuditEntry, AuditPage
-from fedkin.protocol.errors import OutcomeUnknownError, UnavailableError
+from fedkin.protocol.errors import OutcomeUnknownError, PermissionDeniedError, UnavailableError
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_time_ms
@@ -23,6 +23,7 @@ PAGE_SIZE = 1000
 REPETITION_WINDOW_S = 60.0
 REFUSAL_WINDOW_S = 3600.0
 FLUSH_INTERVAL_S = 1.0
+FLOOD_WINDOW_DAYS = 30
 _MAX_PAGE_BYTES = 2**20
 _MAX_OPEN_COUNT = 4096
 _ID_STEP = 1 << MAX_NODE_COUNT.bit_length()
@@ -67,9 +68,15 @@ class AuditWriter:
         if (opened := self._find_repeatable(key)) and opened.entry.outcome in ("ok", UNKNOWN_OUTCOME):
             self.update_entry(opened, request_count=opened.entry.request_count + 1)
             return opened
-        opened = self._open_entry(
-            entry, f"{principal.federation or ''}/{principal.name}", REPETITION_WINDOW_S
-        )
+        scope = f"{principal.federation or ''}/{principal.name}"
+        min_entry_id = (get_time_ms() - FLOOD_WINDOW_DAYS * 86_400_000) * IDS_PER_MILLISECOND
+        is_named_change = principal.token_id and entry.kind == "change"
+        if is_named_change and self._context.state.audit_log.is_flooded(scope, min_entry_id):
+            raise PermissionDeniedError(
+                f"the changes of token {principal.name!r} in the last {FLOOD_WINDOW_DAYS} days have filled "
+                "the audit log, and another could displace them: use a token of another name"
+            )
+        opened = self._open_entry(entry, scope, REPETITION_WINDOW_S)
         try:
             await self._context.ledger.commit(AuditRecord(opened.entry, opened.revision, opened.scope))
         except OutcomeUnknownError as error:

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
-from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT, MAX_TOKEN_COUNT, list_descendants
+from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT, MAX_TOKEN_COUNT, find_descendants
 from fedkin.ledger.tokens import Token
 from fedkin.protocol.errors import (
     AuthenticationError,
@@ -58,8 +58,13 @@ class TokenService:
             creator_id=principal.token_id,
         )
         outcome = await self._context.ledger.commit(TokenRecord(token))
-        if outcome.verdict is Verdict.UNKNOWN_TARGET:
+        tokens = self._context.state.cluster.tokens.values()
+        if any(each.token_id == principal.token_id and each.is_revoked for each in tokens):
+            if outcome.verdict is Verdict.APPLIED:  # Before level 2, the ledger accepts a revoked creator.
+                await self._revoke_lineage(token)
             raise AuthenticationError(f"token {principal.name!r} is revoked")
+        if outcome.verdict is Verdict.UNKNOWN_TARGET:
+            raise AuthenticationError(f"token {principal.name!r} has ended")
         if outcome.verdict is Verdict.LIMIT_REACHED:
             raise InvalidRequestError(
                 f"a federation has at most {MAX_FEDERATION_TOKEN_COUNT} tokens, and a cluster "
@@ -86,13 +91,7 @@ class TokenService:
         tokens = [each for each in await self._read_tokens(principal) if each.token_id == token_id]
         if not tokens:
             raise NotFoundError(f"no token has the token_id {token_id[:80]!r}")
-        if not tokens[0].is_revoked:
-            await self._context.ledger.commit(TokenRevocationRecord(tokens[0].token_hash))
-        # The ledger has not revoked them if the revocation was applied before level 2.
-        descendants = list_descendants(self._context.state.cluster, tokens[0])
-        records = [TokenRevocationRecord(each.token_hash) for each in descendants if not each.is_revoked]
-        await asyncio.gather(*map(self._context.ledger.commit, records))
-        return [each.token_hash for each in (tokens[0], *descendants)]
+        return [each.token_hash for each in await self._revoke_lineage(tokens[0])]
 
     async def wait_until_archived(self, token_hashes: list[str], timeout_s: float) -> ArchiveState:
         """Return the state of a committed revocation."""
@@ -112,14 +111,18 @@ class TokenService:
         tokens = self._context.state.cluster.tokens.values()
         return [each for each in tokens if principal.can_see_origin(each.federation, each.origin_id)]
 
+    async def _revoke_lineage(self, token: Token) -> list[Token]:
+        """Before level 2, the ledger revokes no descendant, and each can create others until its turn."""
+        context = self._context
+        while True:
+            lineage = [token, *find_descendants(context.state, [token])]
+            stored = (context.state.cluster.tokens.get(each.token_hash) for each in lineage)
+            records = [
+                TokenRevocationRecord(each.token_hash) for each in stored if each and not each.is_revoked
+            ]
+            if not records:
+                return lineage
+            await asyncio.gather(*map(context.ledger.commit, records))
+
     def _describe_token(self, token: Token) -> TokenInfo:
-        return TokenInfo(
-            token.token_id,
-            token.name,
-            token.role,
-            token.federation,
-            get_token_state(self._context.state, token),
-            token.created_by,
-            token.created_at_ms / 1000,
-            None if token.expires_at_ms is None else token.expires_at_ms / 1000,
-        )
+        return token.get_info(get_token_state(self._context.state, token))

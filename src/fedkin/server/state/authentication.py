@@ -6,7 +6,7 @@ import time
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fedkin.ledger.state import Client
+from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import (
     AuthenticationError,
     InvalidRequestError,
@@ -29,6 +29,9 @@ from fedkin.server.state.phases import (
     check_rehearsal_token,
     get_time_ms,
 )
+
+MAX_RENEWAL_DELAY_S = 365 * 86_400.0
+"""How long after its expiry a token of an inactive client can still be renewed."""
 
 
 class Caller(Struct, frozen=True):
@@ -154,6 +157,12 @@ def _find_caller(
     if lifetime_s := runtime.federation.settings.token_lifetime_s:
         time_ms = get_token_time_ms(token)
         age_s = (get_time_ms() - (client.credential_time_ms if time_ms is None else time_ms)) / 1000
+        max_age_s = lifetime_s + MAX_RENEWAL_DELAY_S
+        if age_s >= max_age_s and _get_inactivity_s(runtime.federation, client) >= max_age_s:
+            raise AuthenticationError(
+                f"the token of client {client_id!r} has expired over a year ago, and cannot be renewed: an "
+                "operator must run 'fedkin client rotate'"
+            )
         if age_s >= lifetime_s and not allows_expired:
             raise TokenExpiredError(
                 f"the token of client {client_id!r} is older than token_lifetime_s, {lifetime_s:g}: renew it "
@@ -161,6 +170,13 @@ def _find_caller(
             )
         is_renewal_due = time_ms is None or age_s >= lifetime_s / 2
     return _create_caller(runtime, client_id, client.credential_generation, client.token_hash, is_renewal_due)
+
+
+def _get_inactivity_s(federation: Federation, client: Client) -> float:
+    """A token can be old in an active client: after a restore, or when `token_lifetime_s` is first set."""
+    upload_time_ms = 1000 * upload.received_at_s if (upload := client.upload) else 0
+    time_ms = max(upload_time_ms, client.credential_time_ms, federation.lifecycle.history_start_ms)
+    return (get_time_ms() - time_ms) / 1000 if time_ms else 0.0
 
 
 def _create_caller(

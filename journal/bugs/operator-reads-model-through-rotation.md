@@ -1,0 +1,18 @@
+# An operator can read a client's model through a rotation
+
+**Found by** the review of the documented limits. **Open, since no fix keeps the role.**
+
+**Symptom.** An operator may not download parameters, but can rotate a client and use the new token.
+
+**Why.** The role exists to give stores their tokens, so its holder knows them. A read with the new token by the store
+must succeed, and the same read by the operator must fail. Both have the same bytes and can have the same address.
+
+**Tried.** Refusing reads until the client's next upload only makes the operator upload first, and then its model has the
+neighbors' parameters. It would also strand a store that was rotated because it had lost its state. Enrolling a new
+client gives the same blend without any rotation. A second secret that only the store knows, or an owner's approval,
+would decide it, but is another enrollment protocol.
+
+**What bounds it.** Each rotation is in the audit log, [stays there](token-displaces-its-own-audit-entries.md), stops the
+real store, and [is named when the operator's token is revoked](revoked-token-keeps-client-tokens.md).
+
+**Test.** `test_operator_cannot_read_parameters_through_a_rotation`, an expected failure.
