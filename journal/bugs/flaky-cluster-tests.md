@@ -15,4 +15,11 @@ One of the two others is the pooling test, whose result depended on the processo
 
 A compilation took up to 110 s on the busy machine, against a timeout of 120 s for a node's start. CI compiled first, but `make test` did not, so in a new checkout every worker's first cluster compiled at once. It now runs `fedkin compile`.
 
-Once a node of `LocalCluster` could not bind its reserved HTTP port. The cause is unknown. A reservation does not stop another program that was given the same port earlier, and binds it again with `SO_REUSEADDR`.
+## A reserved port was in use
+
+Once a node of `LocalCluster` could not bind its HTTP port. The first guess was the kernel's ephemeral range, which holds these ports. It was wrong: in a namespace with 100 such ports and 30 reservations,
+neither `bind` to port 0 nor `connect` got a reserved one.
+
+But a reservation does not stop a program that was given the same port earlier, and binds it with `SO_REUSEADDR`. Two places released a port and used it later: a `LocalCluster` that resumes a kept directory, which had no
+reservation while its nodes started, and the tests' S3 servers. Both now hold reservations. Between two objects of one directory, a connection in TIME_WAIT keeps each port for 60 s.
+Holding the sockets until the process exits was rejected, since it leaks descriptors. The test is `test_ports_of_a_kept_cluster_stay_reserved`. The one failure left no record of the port's other user, so it is explained, not reproduced.

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import socket
 import subprocess
 import time
 import urllib.error
@@ -10,6 +9,8 @@ import urllib.request
 from contextlib import contextmanager
 
 import pytest
+
+from fedkin.testing.node_process import reserve_port
 
 ACCESS_KEY = "dummy-access-key"
 SECRET_KEY = "dummy-secret-key"
@@ -42,10 +43,11 @@ def _run_server(directory, command, environment, health_path):
     if not shutil.which(command[0]):
         pytest.skip(f"{command[0]} is not on PATH")
     (directory / "data" / "bucket").mkdir(parents=True, exist_ok=True)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    reservation = reserve_port()
+    address = f"127.0.0.1:{reservation.getsockname()[1]}"
     environment = {"PATH": os.environ["PATH"], "HOME": str(directory), **environment}
     with (
+        reservation,
         subprocess.Popen([*command, address], env=environment) as process,
         pytest.MonkeyPatch.context() as patch,
     ):

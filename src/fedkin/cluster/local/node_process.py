@@ -45,14 +45,27 @@ def reserve_port() -> socket.socket:
     return reservation
 
 
-def check_ports(members: Iterable[Member]) -> None:
-    """Fail early if another server listens on a port, which could otherwise pass for a ready node."""
+def reserve_member_ports(members: Iterable[Member], resources: contextlib.ExitStack) -> None:
+    """As `reserve_port`. It fails if a server listens on a port, since that could pass for a ready node."""
     for member in members:
         for port in member.ports:
+            reservation = resources.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             try:
-                socket.create_server((member.host, port)).close()
+                reservation.bind((member.host, port))
             except OSError as error:
                 raise ConfigurationError(f"cannot listen on {member.get_address(port)}: {error}") from error
+
+
+def extend_reservations(members: Iterable[Member]) -> None:
+    """Leave a connection in TIME_WAIT on each port, which the kernel then assigns to no one for 60 s."""
+    for address in ((member.host, port) for member in members for port in member.ports):
+        with (
+            contextlib.suppress(OSError),
+            socket.create_server(address) as listener,
+            socket.create_connection(address, _EXIT_TIMEOUT_S),
+        ):
+            listener.accept()[0].close()
 
 
 class NodeProcess:

@@ -19,7 +19,8 @@ from fedkin.cluster.etcd.version import find_etcd
 from fedkin.cluster.local.node_process import (
     LOOPBACK_HOST,
     NodeProcess,
-    check_ports,
+    extend_reservations,
+    reserve_member_ports,
     reserve_port,
     wait_until,
 )
@@ -114,6 +115,8 @@ class LocalNodes:
         """Stop all nodes. Nodes whose files are kept get time to stop cleanly."""
         with self._resources:
             self._stop_nodes()
+            if not self._is_temporary:  # A later object needs the same ports.
+                extend_reservations(config.member for config in self.configs)
 
     def start_node(self, index: int, wait: bool = True) -> None:
         if self.is_node_running(index):
@@ -249,7 +252,7 @@ class LocalNodes:
                     f"{self.directory} holds a cluster with the zones {list(stored_zones)}, but "
                     f"{list(zones)} were requested"
                 )
-            check_ports(config.members)
+            reserve_member_ports(config.members, self._resources)
             self._files.update_settings(node_settings)
             return self._files.load_configs()
         members = [
@@ -258,7 +261,8 @@ class LocalNodes:
         ]
         if zones:
             members = [replace(member, zone=zone) for member, zone in zip(members, zones, strict=True)]
-        check_ports(members)
+        if first_port:
+            reserve_member_ports(members, self._resources)
         # The nodes share the memory of one machine.
         cache_bytes = psutil.virtual_memory().total // (2 * self.node_count)
         defaults = {"cache_bytes": cache_bytes, "archive_interval_s": 0.5}
