@@ -16,6 +16,7 @@ from fedkin.ledger.log.interface import LogUnavailableError
 from fedkin.ledger.placement.durability import get_quorum_value
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.transfer import MAX_COUNTER
+from fedkin.server.runtime.jobs import rank_nodes
 from fedkin.server.state.context import NodeContext
 
 TRIM_INTERVAL_S = 5.0
@@ -92,12 +93,9 @@ class LogTrimmer:
             position = get_quorum_value(
                 min(each.permitted_trim_position, each.synced_position) * each.has_joined for each in statuses
             )
-            keys = sorted(
-                (not each.has_joined, not each.has_quorum, index) for index, each in enumerate(statuses)
-            )
-            rank = next(
-                (rank for rank, key in enumerate(keys) if key[2] == context.config.node_index), math.inf
-            )
+            nodes = tuple((index, each.has_quorum) for index, each in enumerate(statuses) if each.has_joined)
+            ranking, node_index = rank_nodes(nodes, None), context.config.node_index
+            rank = ranking.index(node_index) if node_index in ranking else math.inf
             if position > trimmed_position and time.monotonic() >= trimmed_at + rank * _REPETITION_INTERVAL_S:
                 with suppress(LogUnavailableError):
                     await context.ledger.log.trim(position)
