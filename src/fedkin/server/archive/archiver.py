@@ -117,7 +117,9 @@ class Archiver:
             if not is_attached and list_unarchived_names(context.state):
                 delay_s = HEARTBEAT_INTERVAL_S
             with suppress(TimeoutError):
-                await asyncio.wait_for(self.has_work.wait(), delay_s if delay_s > 0 else interval_s)
+                # In Python 3.11, `wait_for` loses a cancellation that coincides with the event.
+                async with asyncio.timeout(delay_s if delay_s > 0 else interval_s):
+                    await self.has_work.wait()
 
     def report_error(self, error: Exception | None) -> None:
         """A failure of the ledger says nothing about the archive."""
