@@ -10,10 +10,8 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| After an upgrade from 0.4.0, the status says that the nodes can return until `finalize`. They can return only to 0.5.0 | Seen |
 | `cluster status` exits with 0 while a node repeats `ledger_unreadable`, although a single node's next start fails | Seen |
 | One recorded history had "a copy lacks an input without a cause", for a `--like` of a rolled-back version at level 1. It was not traced | Seen |
-| A copier batch that is fetched before an erasure and written after the node's purge leaves erased bytes until a compaction (`_copy_uploads`) | Read |
 
 ## Restore, resume and move
 

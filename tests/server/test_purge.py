@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import sys
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -20,7 +21,7 @@ from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_parameters
 from tests.ledger.records import PROFILE, LedgerDriver, create_blend
 from tests.ledger.test_erasure import erase_client
-from tests.server.test_erasure import NODE_COMMAND
+from tests.server.test_erasure import NODE_COMMAND, NODE_SCRIPT
 from tests.server.test_holder import HolderNode
 from tests.server.test_readiness import run_status_command
 from tests.storage.stores import open_store
@@ -236,3 +237,39 @@ def test_erasure_of_a_client_without_a_committed_upload_starts_a_purge():
     driver = LedgerDriver(1)
     driver.apply(ErasureRecord("f", "a", 1, [], 1, history=driver.federation.lifecycle.history_key))
     assert driver.cluster.erasure_count == 1
+
+
+DELAYED_COPY = """
+import asyncio, sys
+from pathlib import Path
+from fedkin.server.holder.builder import FragmentBuilder
+
+async def build_fragments(*arguments, original=FragmentBuilder.build_fragments):
+    built = await original(*arguments)
+    print("fragments_fetched", flush=True)
+    while Path(sys.argv[-1]).with_name("delay_copy").exists():
+        await asyncio.sleep(0.01)
+    return built
+
+FragmentBuilder.build_fragments = build_fragments
+"""
+
+
+def test_fragment_that_is_fetched_before_an_erasure_is_not_written_after_its_purge():
+    with LocalCluster(3, node_command=[sys.executable, "-c", DELAYED_COPY + NODE_SCRIPT]) as cluster:
+        cluster.create_federation("f", create_parameters(size=6000))
+        cluster.kill_node(2)
+        values = {name: create_parameters(seed, size=6000) for seed, name in enumerate("ab", 1)}
+        for name in values:
+            cluster.create_client("f", name, timeout_s=60).sync(values[name])
+        (marker_path := cluster.get_log_path(2).with_name("delay_copy")).touch()
+        cluster.start_node(2, wait=False)
+        wait_until(lambda: "fragments_fetched" in cluster.get_log_path(2).read_text(), "node 2 has fetched")
+        cluster.admin.erase_client("f", "a", confirm="a")
+        wait_until(lambda: "purge_finished" in cluster.get_log_path(2).read_text(), "node 2 has purged", 120)
+        marker_path.unlink()
+        cluster.wait_until_ready([2])
+        paths = (cluster.get_data_directory(2) / "segments").glob("*.segment")
+        content = b"".join(path.read_bytes() for path in paths)
+        for name, parameters in values.items():
+            assert (parameters["weight"].tobytes()[:64] in content) == (name == "b")

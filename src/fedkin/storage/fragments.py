@@ -65,6 +65,8 @@ class FragmentStore:
         self.index = FragmentIndex(entries)
         self.unreadable = UnreadableRecords(self.index)
         self.compaction_lock = threading.Lock()
+        self.copy_lock = threading.Lock()
+        """Held from the check that copied fragments are retained until their write. A purge waits for it."""
         self.recovery_lock = threading.Lock()
         """Held while records return to `index`, which must not happen in a segment that is being deleted."""
         for number, (_, is_complete) in results.items():

@@ -315,12 +315,15 @@ class FragmentCopier:
                     self._context.registry.runtimes[upload.federation].include_upload(upload)
 
     def _write_fragments(self, uploads: list[Upload], results: Sequence[BuiltFragments]) -> None:
+        """An upload may have been erased since its fragment was fetched."""
         sizes = np.concatenate([built.sizes for built in results])
-        batch = RecordBatch(get_upload_keys(uploads, self._configuration), sizes[sizes > 0])
-        copy_ranges(
-            batch.addresses, np.concatenate([built.addresses for built in results])[sizes > 0], batch.sizes
-        )
-        self._context.fragments.write_batch(batch)
+        addresses = np.concatenate([built.addresses for built in results])[sizes > 0]
+        keys, store = get_upload_keys(uploads, self._configuration), self._context.fragments
+        with store.copy_lock:
+            if (is_retained := np.fromiter(map(self._context.is_retained, uploads), bool)).any():
+                batch = RecordBatch(keys[is_retained], sizes[sizes > 0][is_retained])
+                copy_ranges(batch.addresses, addresses[is_retained], batch.sizes)
+                store.write_batch(batch)
 
     def _list_parity_counts(self, uploads: Sequence[Upload]) -> list[int]:
         node = self._context.config.node_index

@@ -93,6 +93,9 @@ async def collect_fragments(context: NodeContext, purge: Purge, has_old_segments
     lock, collector = asyncio.Lock(), Collector(context.replica, context.fragments)
 
     def run_collection(should_purge: bool) -> bool:
+        if should_purge:
+            with context.fragments.copy_lock:  # The sweep must see a write that began before the erasure.
+                pass
         should_sweep = should_purge or collector.is_sweep_due()
         has_garbage, is_swept = collector.delete_expired_keys() or should_sweep, True
         try:
