@@ -166,6 +166,7 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Fault testing: the method, and what it found](fault-testing.md) | |
 | [An independent check of the promises](promise-check.md) | |
 | [The independent check of release 0.5.0](release-check.md) | |
+| [Tests of the bugs of 0.3.0 and 0.4.0](tests-of-earlier-bugs.md) | |
 | [Review against the libraries, and fuzzing](library-review.md) | |
 | [Design reviews](design-review.md) | |
 | [First use](first-use.md) | |

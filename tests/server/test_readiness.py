@@ -186,3 +186,25 @@ def test_paused_node_is_not_ready_until_it_has_committed_a_report(tmp_path):
         )
         marker_path.unlink()
         wait_until(lambda: probe.send("GET", "/readyz").status == 200, "the node is ready")
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_uploads_after_the_deletion_of_a_running_nodes_segments_are_durable(node_count):
+    with LocalCluster(node_count) as cluster:
+        cluster.create_federation("f", create_parameters(0))
+        client = cluster.create_client("f", "store")
+        client.sync(create_parameters(1))
+        for path in (cluster.get_data_directory(0) / "segments").iterdir():
+            path.unlink()
+        if node_count > 1:
+            cluster.stop_node(2)
+        receipts = {seed: client.upload(create_parameters(seed)) for seed in range(2, 7)}
+        cluster.stop_node(0)
+        if node_count > 1:
+            cluster.wipe_node(1)
+        for node_index in range(node_count):
+            cluster.start_node(node_index, wait=False)
+        cluster.wait_until_ready()
+        for seed, receipt in receipts.items():
+            parameters = cluster.admin.get_upload("f", "store", receipt.sequence)
+            np.testing.assert_equal(parameters, create_parameters(seed))
