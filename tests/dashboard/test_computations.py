@@ -112,7 +112,7 @@ def create_random_client(generator, index):
 async def test_client_pages_equal_a_plain_filter_and_sort(client_count):
     generator = np.random.default_rng(client_count)
     clients = [create_random_client(generator, index) for index in range(client_count)]
-    table = await read_client_table(clients, client_count)
+    table = await read_client_table(None, clients, client_count)
     filters = {
         "all": lambda each: True,
         "active": lambda each: each.token_hash,
@@ -154,7 +154,9 @@ async def test_client_pages_equal_a_plain_filter_and_sort(client_count):
 
 async def test_sample_for_the_map_has_the_isolated_clients():
     generator = np.random.default_rng(0)
-    table = await read_client_table([create_random_client(generator, index) for index in range(400)], 400)
+    table = await read_client_table(
+        None, [create_random_client(generator, index) for index in range(400)], 400
+    )
     isolated = table.select_page(ClientQuery("isolated"), 0, 400).clients
     sample = table.describe_clients(table.select_sample(10, 400))
     assert len(isolated) > 20 and {each.client_id for each in isolated} <= {each.client_id for each in sample}

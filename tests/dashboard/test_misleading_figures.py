@@ -1,17 +1,20 @@
 """Figures that are outdated, hidden or undefined. The open bugs are expected failures."""
 
 import os
+import re
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 from fedkin.testing import LocalCluster
-from fedkin.testing.node_process import wait_until
 from tests.dashboard.pages import get_card, get_tile, open_dashboard, submit_text
 from tests.http.raw_client import RawClient
 from tests.server.test_documented_limits import mark_open
 from tests.server.test_slow_blends import create_patched_command
+from tests.transfer.commands import run_command
 
 
 def create_parameters(value):
@@ -70,14 +73,17 @@ def test_versions_disappear_with_the_erasure(page, cluster):
     page.goto("about:blank")
 
 
-@mark_open("the ledger keeps only the time of the restored upload")
-def test_client_stays_online_after_a_rollback_to_before_its_first_sync(cluster):
+def test_client_stays_online_after_a_rollback_to_before_its_first_sync(page, cluster):
     first, _ = (cluster.create_client("f", name).sync(create_parameters(1)) for name in "ab")
     cluster.admin.rollback_federation("f", confirm="f", to_round=first.receipt.round_id)
     assert fetch_json(cluster, "/v1/federations/f/clients/b/history")["client"]["state"] == "online"
+    open_dashboard(page, cluster, "#/f")
+    expect(get_card(page, "Clients").locator("tbody tr")).to_contain_text(["online", "online"])
+    page.evaluate("location.hash = '#/f/b'")
+    expect(page.locator("#page > .heading")).to_contain_text(re.compile(r"online.*last upload \d+ s ago"))
+    page.goto("about:blank")
 
 
-@mark_open("a rebuilt version inherits the mark of the copy before it")
 def test_version_that_an_erasure_rebuilds_after_a_rollback_is_not_called_issued_again(page, cluster):
     neighbor, client = (cluster.create_client("f", name) for name in "ab")
     neighbor.sync(create_parameters(1))
@@ -89,11 +95,10 @@ def test_version_that_an_erasure_rebuilds_after_a_rollback_is_not_called_issued_
     expect(get_card(page, "Inputs")).to_contain_text(f"Version {version}")
     text = get_card(page, "Inputs").inner_text()
     page.goto("about:blank")
-    assert "issued again" not in text
+    assert "issued again" not in text and f"Derived from version {version - 1}: rollback to version 1" in text
 
 
-@mark_open("the turnover of an empty set of neighbors is defined as 0")
-def test_first_neighbors_are_not_shown_as_no_turnover(cluster):
+def test_first_neighbors_are_not_shown_as_no_turnover(page, cluster):
     client, neighbor = (cluster.create_client("f", name) for name in "ab")
     for each in (client, neighbor, client):
         each.sync(create_parameters(1))
@@ -101,17 +106,37 @@ def test_first_neighbors_are_not_shown_as_no_turnover(cluster):
     if [len(each["model"]["lineage"]) for each in (newest, oldest)] != [2, 1]:
         pytest.fail("the client has not gained a neighbor")
     assert not newest["has_predecessor"] or newest["signals"]["neighbor_turnover"] != 0
+    open_dashboard(page, cluster, "#/f/a")
+    expect(get_tile(page, "Neighbor turnover")).to_contain_text("100")
+    page.goto("about:blank")
 
 
-@mark_open("each node counts the cores that it shares with the others as its own")
-def test_nodes_on_one_machine_have_no_more_cores_than_the_machine():
-    with LocalCluster(3) as cluster:
+def test_cores_that_another_process_uses_are_not_shown_as_spare(page):
+    affinity = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+    with LocalCluster(1, node_command=[*affinity, sys.executable, "-m", "fedkin"]) as cluster:
+        open_dashboard(page, cluster)
+        with subprocess.Popen(
+            [*affinity, "nice", "-n", "19", sys.executable, "-c", "while True: pass"]
+        ) as load:
+            try:
+                tile = get_tile(page, "CPU of the busiest node")
+                expect(tile).to_have_text(re.compile(r"^(9\d|100)(\.\d)?%"), timeout=30_000)
+            finally:
+                load.kill()
+        (node,) = fetch_json(cluster, "/v1/cluster/activity")["nodes"]
+        assert node["core_count"] == 1 and node["peak_cpu_usage"] >= 0.9
+        page.goto("about:blank")
 
-        def list_capacities():
-            return fetch_json(cluster, "/v1/cluster/activity")["nodes"]
 
-        wait_until(lambda: len(list_capacities()) == 3, "all nodes have reported")
-        assert sum(each["core_count"] for each in list_capacities()) <= len(os.sched_getaffinity(0))
+def test_copied_model_has_no_self_weight_in_any_view(cluster):
+    for name in "ab":
+        cluster.create_client("f", name).sync(create_parameters(1))
+    cluster.admin.enroll_clients("f", ["new"], like="b")
+    history = fetch_json(cluster, "/v1/federations/f/clients/new/history")
+    row, signals = history["client"], history["models"][0]["signals"]
+    assert row["self_weight"] == signals["self_weight"] == 0
+    assert row["effective_neighbor_count"] == round(signals["effective_neighbor_count"], 1) > 1
+    assert "Self weight 0.000" in run_command(cluster, "client", "show", "f", "new")
 
 
 @mark_open("a node has one purge state for all federations")

@@ -20,18 +20,22 @@ class Signals(Struct, frozen=True):
 
 
 def compute_signals(
-    lineage: Sequence[LineageEntry], previous_lineage: Sequence[LineageEntry] = ()
+    lineage: Sequence[LineageEntry], previous_lineage: Sequence[LineageEntry] = (), *, client_id: str = ""
 ) -> Signals:
-    """Return the signals of a model with at least one input. The first entry is the client's own."""
-    own, *neighbors = lineage
-    shares = _get_neighbor_shares(lineage)
+    """Return the signals of a model with at least one input.
+
+    It belongs to `client_id`, by default the client of its first input. A copy has no input of its client.
+    """
+    first, client_id = lineage[0], client_id or lineage[0].client_id
+    shares = _get_neighbor_shares(lineage, client_id)
+    previous_shares = _get_neighbor_shares(previous_lineage, client_id)
     return Signals(
-        self_weight=own.weight,
+        self_weight=first.weight if first.client_id == client_id else 0.0,
         effective_neighbor_count=compute_effective_count(list(shares.values())),
         neighbor_age_rounds=sum(
-            shares[entry.client_id] * max(0, own.round_id - entry.round_id) for entry in neighbors
+            shares.get(entry.client_id, 0.0) * max(0, first.round_id - entry.round_id) for entry in lineage
         ),
-        neighbor_turnover=compute_turnover(shares, _get_neighbor_shares(previous_lineage)),
+        neighbor_turnover=compute_turnover(shares, previous_shares) if previous_lineage else 0.0,
     )
 
 
@@ -41,10 +45,10 @@ def compute_effective_count(weights: Sequence[float]) -> float:
 
 
 def compute_turnover(shares: Mapping[Hashable, float], previous_shares: Mapping[Hashable, float]) -> float:
-    """Return the total variation distance of two normalized weight sets, or 0 if either is empty."""
-    if not shares or not previous_shares:
+    """Return the total variation distance of two normalized weight sets. It is 1 if only one is empty."""
+    if not (shares or previous_shares):
         return 0.0
-    return max(0.0, 1 - sum(min(share, previous_shares.get(key, 0.0)) for key, share in shares.items()))
+    return max(0.0, 1.0 - sum(min(share, previous_shares.get(key, 0.0)) for key, share in shares.items()))
 
 
 def summarize_signals(signals: Sequence[Signals], quantile: float = 0.5) -> Signals:
@@ -57,6 +61,7 @@ def summarize_signals(signals: Sequence[Signals], quantile: float = 0.5) -> Sign
     )
 
 
-def _get_neighbor_shares(lineage: Sequence[LineageEntry]) -> dict[Hashable, float]:
-    total = sum(entry.weight for entry in lineage[1:])
-    return {entry.client_id: entry.weight / total for entry in lineage[1:]}
+def _get_neighbor_shares(lineage: Sequence[LineageEntry], client_id: str) -> dict[Hashable, float]:
+    neighbors = [entry for entry in lineage if entry.client_id != client_id]
+    total = sum(entry.weight for entry in neighbors)
+    return {entry.client_id: entry.weight / total for entry in neighbors}

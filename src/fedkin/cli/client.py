@@ -324,7 +324,7 @@ def show_client(
             f"({replacement.kind}, {format_time(replacement.time_ms / 1000)})"
         )
     if model.lineage:
-        signals = compute_signals(model.lineage)
+        signals = compute_signals(model.lineage, client_id=model.client_id)
         click.echo(
             f"Self weight {signals.self_weight:.3f}, "
             f"{signals.effective_neighbor_count:.1f} effective neighbors"

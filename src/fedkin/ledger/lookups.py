@@ -1,12 +1,13 @@
 """The history lookups of `Replica` for the event loop, which must not wait for a frozen or slow disk.
 
-All raise `UnavailableError`.
+They raise `UnavailableError`.
 """
 
 import asyncio
 import copy
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import TypeVar
 
 from fedkin.ledger.replica import Replica
@@ -48,6 +49,23 @@ async def find_uploads(
     replica: Replica, upload_ids: Sequence[int], federation: str | None = None
 ) -> list[Upload]:
     return await _run_lookup(replica, lambda: replica.find_uploads(upload_ids, federation))
+
+
+async def find_last_uploads(replica: Replica, clients: Sequence[Client]) -> list[Upload | None]:
+    """Return each client's upload with the highest sequence, even if a rollback has replaced it.
+
+    While the history is unreadable, it returns the upload that the rollback has restored.
+    """
+    uploads = [each.upload for each in clients]
+    indexes = {
+        client.replaced_upload_id: index
+        for index, (client, upload) in enumerate(zip(clients, uploads, strict=True))
+        if client.replaced_upload_id and (upload.sequence if upload else 0) < client.highest_sequence
+    }
+    with suppress(UnavailableError):
+        for replaced in await find_uploads(replica, list(indexes)) if indexes else ():
+            uploads[indexes[replaced.upload_id]] = replaced
+    return uploads
 
 
 async def find_inputs(replica: Replica, model: Model) -> list[Upload] | None:

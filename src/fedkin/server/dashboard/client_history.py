@@ -11,7 +11,6 @@ import time
 from collections.abc import Mapping
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from fedkin.attention.signals import Signals, compute_signals
 from fedkin.ledger import lookups
@@ -85,7 +84,8 @@ class HistoryReader:
 
     async def read_page(self, max_version: int, limit: int) -> ClientHistory:
         summaries = await self.summarize_models(max_version, limit + 1)
-        return ClientHistory(describe_client(self._client), summaries[:limit], len(summaries) > limit)
+        client = await describe_client(self._replica, self._client)
+        return ClientHistory(client, summaries[:limit], len(summaries) > limit)
 
     async def summarize_models(self, max_version: int, limit: int) -> list[ModelSummary]:
         """Return the newest versions first. The last one has a turnover of 0, for lack of a predecessor."""
@@ -94,14 +94,11 @@ class HistoryReader:
         for model in reversed(await self._list_models(max_version, limit)):
             if description := await self._describe_model(model):
                 info, time_s, shapes = description
-                lineage = info.lineage
-                if lineage[0].client_id != info.client_id:  # It is a copy of another client's model.
-                    lineage = [replace(lineage[0], client_id=info.client_id, weight=0.0), *lineage]
-                signals = compute_signals(lineage, previous_lineage)
+                signals = compute_signals(info.lineage, previous_lineage, client_id=info.client_id)
                 summaries.append(
                     ModelSummary(info, signals, get_age_s(time_s), time_s, bool(previous_lineage), shapes)
                 )
-                previous_lineage = lineage
+                previous_lineage = info.lineage
         return summaries[::-1]
 
     async def find_last_version(self, before_s: float) -> int:

@@ -15,6 +15,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fedkin.ledger import lookups
+from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Client
 
 ONLINE_AGE_S = 3600.0
@@ -151,26 +153,28 @@ class ClientTable:
         return self._orders[key]
 
 
-async def read_client_table(clients: Sequence[Client], client_count: int) -> ClientTable:
+async def read_client_table(replica: Replica, clients: Sequence[Client], client_count: int) -> ClientTable:
     """Read the first `client_count` of `clients`, a list that may grow meanwhile."""
-    groups = [_read_columns([])]
+    groups = [await _read_columns(replica, [])]
     for start in range(0, client_count, STEP_CLIENT_COUNT):
-        groups.append(_read_columns(clients[start : min(start + STEP_CLIENT_COUNT, client_count)]))
+        group = clients[start : min(start + STEP_CLIENT_COUNT, client_count)]
+        groups.append(await _read_columns(replica, group))
         await asyncio.sleep(STEP_PAUSE_S)
     return await asyncio.to_thread(ClientTable, groups)
 
 
-def describe_client(client: Client) -> FleetClient:
-    return ClientTable([_read_columns([client])]).describe_clients([0])[0]
+async def describe_client(replica: Replica, client: Client) -> FleetClient:
+    return ClientTable([await _read_columns(replica, [client])]).describe_clients([0])[0]
 
 
 def get_age_s(time_s: float) -> int:
     return max(0, round(time.time() - time_s))
 
 
-def _read_columns(clients: Sequence[Client]) -> _Columns:
+async def _read_columns(replica: Replica, clients: Sequence[Client]) -> _Columns:
+    uploads = await lookups.find_last_uploads(replica, clients)
     client_ids = [client.client_id for client in clients]
-    times_s = np.array([client.upload.received_at_s if client.upload else np.nan for client in clients])
+    times_s = np.array([upload.received_at_s if upload else np.nan for upload in uploads])
     is_ever_erased = np.array([bool(each.erased_time_ms or each.erased_sequence) for each in clients], bool)
     conditions = {
         "revoked": np.array([client.token_hash is None for client in clients], bool),
@@ -186,27 +190,21 @@ def _read_columns(clients: Sequence[Client]) -> _Columns:
         state_indexes.astype(np.int8),
         times_s,
         np.array([client.version for client in clients], np.int64),
-        *_summarize_weights(list(map(_get_encoded_weights, clients))),
+        *_summarize_weights(clients),
         conditions["revoked"] & np.isnan(times_s) & is_ever_erased,
     )
 
 
-def _get_encoded_weights(client: Client) -> bytes:
-    """The first is the self weight, which is 0 in a copy of another client's model."""
-    if not (model := client.model):
-        return b""
-    return model.blend.weights if client.upload else bytes(8) + model.blend.weights
-
-
-def _summarize_weights(encoded_weights: list[bytes]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return the self weights, and `compute_effective_count` of the neighbor weights, of many models."""
+def _summarize_weights(clients: Sequence[Client]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the first two of `compute_signals` for many models. Without an upload, a model is a copy."""
+    encoded_weights = [model.blend.weights if (model := client.model) else b"" for client in clients]
     weights = np.frombuffer(b"".join(encoded_weights), np.float64).copy()
     lengths = np.array(list(map(len, encoded_weights)), np.intp) // weights.itemsize
     has_model = lengths > 0
     starts = (lengths.cumsum() - lengths)[has_model]
     self_weights, effective_counts = np.full((2, len(lengths)), np.nan)
-    self_weights[has_model] = weights[starts]
-    weights[starts] = 0
+    self_weights[has_model] = weights[starts] * np.array([bool(each.upload) for each in clients])[has_model]
+    weights[starts] -= self_weights[has_model]
     squared_sums = np.maximum(np.add.reduceat(weights**2, starts), np.finfo(np.float64).tiny)
     effective_counts[has_model] = np.add.reduceat(weights, starts) ** 2 / squared_sums
     return self_weights, effective_counts

@@ -43,7 +43,7 @@ class Fleet(Struct, frozen=True):
 
 class FleetView:
     def __init__(self, context: NodeContext) -> None:
-        self._registry = context.registry
+        self._registry, self._replica = context.registry, context.replica
         self._tables = AdaptiveCache(context, self._read_table)
         self._fleets = AdaptiveCache(context, self._encode_fleet)
 
@@ -58,12 +58,12 @@ class FleetView:
 
     async def _read_table(self, federation: str) -> ClientTable:
         clients = self._registry.get_runtime(federation).federation.clients_by_index
-        return await read_client_table(clients, len(clients))
+        return await read_client_table(self._replica, clients, len(clients))
 
     async def _encode_fleet(self, federation: str) -> bytes:
         runtime = self._registry.get_runtime(federation)
         clients = runtime.federation.clients_by_index
-        table = await read_client_table(clients, len(clients))
+        table = await read_client_table(self._replica, clients, len(clients))
         indexes = table.select_sample(MAX_LISTED_CLIENTS, MAX_ADDED_ISOLATED_CLIENTS)
         positions, outliers = await _compute_positions(runtime, indexes)
         encoded_groups = []

@@ -31,11 +31,16 @@ function createMeter(value, limit, text, tone = chooseTone(value / limit)) {
 
 const createSizeMeter = (value, limit, tone) => createMeter(value, limit, `${formatBytes(value)} of ${formatBytes(limit)}`, tone);
 
+/** Returns the current and the peak busy fraction of a node's cores, which other processes may share. */
+export function getCpuUsages({ core_count, used_core_count, peak_core_count, cpu_usage, peak_cpu_usage }) {
+  return [Math.max(cpu_usage, used_core_count / core_count), Math.max(peak_cpu_usage, peak_core_count / core_count)];
+}
+
 export function renderNodeCapacities(container, nodes) {
   const rows = nodes.map((node) => [
     node.node_index,
-    createMeter(node.used_core_count, node.core_count, `${formatNumber(node.used_core_count, 1)} of ${formatCount(node.core_count, "core")}`),
-    formatPercent(node.peak_core_count / node.core_count),
+    createMeter(getCpuUsages(node)[0], 1, `${formatPercent(getCpuUsages(node)[0])} busy, ${formatNumber(node.used_core_count, 1)} of ${formatCount(node.core_count, "core")} by this node`),
+    formatPercent(getCpuUsages(node)[1]),
     // A full cache is normal. It is too small only if the latest uploads do not fit.
     createSizeMeter(node.cache_bytes + node.cache_shortfall_bytes, node.max_cache_bytes, node.cache_shortfall_bytes ? "bad" : ""),
     createSizeMeter(node.disk_bytes, node.max_disk_bytes),

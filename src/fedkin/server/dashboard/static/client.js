@@ -112,7 +112,9 @@ function describeReplacement({ version, replacement }) {
   if (!replacement) return "";
   const { kind, source_client_id, source_version, is_exact } = replacement;
   const source = kind === "rollback" ? `Rollback to version ${source_version}` : `Copy of version ${source_version} of ${source_client_id}`;
-  return source + (version > replacement.version ? ", issued again" : is_exact ? "" : ", without some inputs");
+  // An erasure, a storage limit or a restore has made the later version, which can have other inputs.
+  if (version > replacement.version) return `Derived from version ${replacement.version}: ${source[0].toLowerCase()}${source.slice(1)}`;
+  return source + (is_exact ? "" : ", without some inputs");
 }
 
 function createNeighborsCard(getPath, signal) {

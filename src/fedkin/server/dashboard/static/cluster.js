@@ -1,7 +1,7 @@
 // The cluster's nodes and activity.
 
 import { createPoller } from "./api.js";
-import { chooseTone, renderNodeCapacities } from "./capacity.js";
+import { chooseTone, getCpuUsages, renderNodeCapacities } from "./capacity.js";
 import { renderChart } from "./chart.js";
 import { createBadge, createCard, createElement, createLegend, createNote, renderTable } from "./elements.js";
 import { formatAge, formatBytes, formatLatency, formatNumber, formatPercent } from "./format.js";
@@ -80,7 +80,7 @@ export function createActivityCards(tiles, signal) {
   createPoller(rate.element, 5, signal, ({ interval_s, points, last_minute, nodes }) => {
     const peakRate = Math.max(...points.map((point) => point.syncs_per_s));
     tiles.currentRate.update(formatNumber(points.at(-1).syncs_per_s, 1), `Peak ${formatNumber(peakRate, 1)} in 10 minutes`);
-    const [usage, peakUsage] = ["used_core_count", "peak_core_count"].map((field) => Math.max(...nodes.map((node) => node[field] / node.core_count)));
+    const [usage, peakUsage] = [0, 1].map((index) => Math.max(...nodes.map((node) => getCpuUsages(node)[index])));
     if (nodes.length) tiles.cpu.update(formatPercent(usage), `Peak ${formatPercent(peakUsage)} in 10 minutes`, chooseTone(usage));
     renderNodeCapacities(capacity.body, nodes);
     tiles.rate.update(formatNumber(last_minute.syncs_per_s, 1), `${formatNumber(last_minute.errors_per_s, 1)} errors/s, last minute`);
