@@ -18,20 +18,15 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | Lead | Evidence |
 |---|---|
 | After the loss of a move's source with one archive, the destination's `resume` names itself as the other owner (`find_other_owner`) | Seen |
-| After `restore --replace` in the owner, `resume --rehearsal` is accepted and detaches the only real copy (`_check_not_owner` needs a chain) | Seen |
 | The source of a moved rehearsal answers real tokens with 421, not 503 | Seen |
 | A test copy whose revocation failed cannot be deleted while the real cluster is paused, and a later `--take-over` applies that revocation | Seen |
-| After the loss of a move's destination, `suspend` and `resume` on the source serve its frozen copy, although the archive has later uploads | Seen |
 | An erased client that followed a move keeps retrying the lost cluster and never gets 401 (`_probe_configured_cluster`) | Seen |
-| During the import of `restore --replace`, a revocation, rotation, erasure or partition change fails with a wrong cause, since the generation reads as 0 | Seen in 6 runs |
-| `compare_with_chain` returns before it counts extensions if `_has_history` fails, so `--trust-credentials` does not name them | Read |
 | `save_resumption` overwrites sibling states that changed while the prompt waited | Read |
 | A partial state carries a test copy's `rollback_log`, so its rollback could be repeated in the real federation | Read |
 | `may_be_rehearsal` counts a backup of 0.4.0 that was resumed without an archive as unconfirmed after `archive set` | Read |
 | `--replaces` inherits `monitoring_port`, which collides on one machine, and drops the `--extra-name` values | Read |
 | A rotation skips `check_enrollment`, so `rotate --list` readmits revoked clients in a rolled-back cluster without an archive. A list of one id readmits it too | Read |
 | Before `resume`, `--like` takes the source's partition and token state from the backup | Read |
-| `extend_federation` neither waits for the archive nor warns, so a restore may lack a completed extension | Read |
 | After `abandon-backfill`, a sequence that filled a gap and lost its receipt may get "was never applied" (`_was_never_applied`) | Read |
 
 ## Backup
@@ -106,6 +101,5 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | The `resume_federation` helpers of the tests and of the fault suite | A needless demand for `--take-over` or a training statement, since they always pass them |
 | `test_any_request_is_reached` | Too many refusals because nodes are down |
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
-| `test_restore_repeats_later_partitions_and_can_discard_later_training` | A wrong command in the output of `restore`, which it used to run |
 | `_is_unblended_upload` in `faults/replacement_checker.py` | A rollback to an own upload that is not the latest one at the point |
 | The rehearsal tests | The 401 of an erased client, since a rehearsal answers real tokens with 503 |

@@ -1,12 +1,19 @@
-# A failback drops the successor's uploads without advice
+# A failback drops the successor's uploads
 
-**Found by** an independent tester (a model) who read the fixes of restores and tried to break them.
+**Found by** two independent testers (models). One read the fixes of restores, and the other ran an operator's procedures.
 
-**Symptom.** After `suspend` in the successor, a plain `resume` in the former owner served its old copy, although the archive had the later uploads.
+**Symptom.** After the loss of a move's destination, or of a cluster that had taken over, `suspend` and `resume` in the former owner served its old copy. The archive
+had the later uploads, and deleted them a week later.
 
-**Cause.** The advice to restore first depended on an owner that had not given the federation up.
+**Cause.** `resume` compared the copy with the chain of credentials, and never with the continuous backup.
 
-**Fix.** It is printed whenever another cluster has written the chain's last record. `resume` still serves the older copy if the operator goes on, and the newer
-backup is then kept as the previous one.
+**First attempt.** The command printed advice. It appeared also if nothing was missing, no script read it, and plain HTTP did not get it.
 
-**Test.** `test_former_owner_is_told_of_the_uploads_of_a_successor_that_has_given_up` in `tests/transfer/test_suspended_copies.py`.
+**Fix.** The node reads the latest manifest. If another cluster wrote it, and the copy lacks its last upload or has another receipt for that sequence, `resume` is refused,
+and names the restore that keeps the uploads. `--accept-missing` gives them up. Counts of uploads would not do, since both copies can have grown.
+
+An older file or snapshot of the owner's own disks gets no such refusal: the operator has chosen that state, and states it with `--take-over` or a training option.
+
+**Test.** `test_former_owner_does_not_serve_without_the_uploads_of_its_lost_successor` in `tests/transfer/test_outdated_copies.py`.
+
+**Cost.** A listing of the backups and one manifest for each plan of a copy that has served. Not measured.

@@ -1,11 +1,16 @@
-# This release's restore commands fail obscurely on nodes of release 0.5.0
+# `restore` and `resume` fail on nodes of 0.5.0
 
 **Found by** an independent tester (a model) who read the fixes of restores and tried to break them.
 
-**Symptom.** They failed with an unknown field or query parameter, during a rolling upgrade or after it was undone.
+**Symptom.** During a rolling upgrade, `restore --from-archive` and `resume --keep-training` failed with an unknown parameter or field.
 
-**Cause.** The requests have new fields, and nodes reject unknown ones.
+**Cause.** The commands always sent the new parameters, which those nodes refuse.
 
-**Fix.** The error says to use that release's command, or to upgrade all nodes first. Leaving the fields out would silently drop the operator's statements.
+**First attempt.** The client matched the text of that error, and added advice. The commands still failed.
 
-**Test.** `test_field_that_a_node_lacks_is_explained` in `tests/transfer/test_suspended_copies.py`.
+**Fix.** A statement is sent only if the node's plan needs it, and `wait_s` only to upgraded nodes. An option that 0.5.0 cannot honor is refused before the request, from
+the nodes' levels. The match of the text is deleted.
+
+**Test.** `test_restore_and_resume_work_before_the_nodes_are_upgraded` in `tests/transfer/test_previous_release_nodes.py`, with the real 0.5.0.
+
+**Cost.** One more status request. A node of 0.5.0 makes none of this release's checks.

@@ -6,8 +6,9 @@
 
 **Cause.** A change during the suspension is recognized by its value, since the ledger does not record the names that were set.
 
-**Fix.** The command now fails, and says to repeat the change after `resume`.
+**Fix.** The node refuses such a change, and says to repeat it after `resume`. At first only the command did, so plain HTTP was still overridden.
 
-**Test.** `test_setting_that_the_resumption_would_override_is_not_acknowledged` in `tests/transfer/test_suspended_copies.py`.
+**Test.** `test_setting_that_the_resumption_would_override_is_not_acknowledged` in `tests/transfer/test_suspended_copies.py`, and
+`test_setting_that_the_resumption_would_override_is_refused_over_http` in `tests/transfer/test_outdated_copies.py`.
 
-**Limit.** The later value is in effect until then, and plain HTTP gets no such error. Recording the names needs a change of the ledger's state.
+**Cost.** The later value is in effect from `resume` until the repetition. The request's other settings are applied. Recording the names needs a change of the ledger's state.

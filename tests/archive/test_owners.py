@@ -206,7 +206,7 @@ def test_rehearsal_writes_nothing_even_while_the_owner_is_stopped(source, tmp_pa
 
 
 def test_clone_of_stopped_machines_that_starts_first_suspends_the_original_but_erases_nothing(tmp_path):
-    """The clone's start equals a restart, and the original's then equals a rollback."""
+    """The clone's start equals a restart, so it counts as the owner. The original's equals a rollback."""
     with LocalCluster(1) as cluster:
         clients = create_federation(cluster)
         kill_nodes(cluster)
@@ -214,8 +214,8 @@ def test_clone_of_stopped_machines_that_starts_first_suspends_the_original_but_e
         start_nodes(cluster)
         transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
         transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
-        assert resume_federation(cluster, is_rehearsal=True).status == 200
-        assert send_admin_request(cluster, "DELETE", "/clients/a/data?confirm=a").status == 200
+        resume_federation(cluster, is_rehearsal=True).assert_error(409, "conflict", "this cluster owns")
+        assert send_admin_request(cluster, "DELETE", "/clients/a/data?confirm=a").status == 202
         roll_back_disks(cluster, tmp_path)
         start_nodes(cluster)
         assert get_phase(cluster)["phase"] == "suspended"

@@ -1,5 +1,7 @@
 """Rollbacks, first models and partitions across restarts, backups, the archive and moves."""
 
+import re
+import shlex
 import time
 
 import pytest
@@ -73,8 +75,9 @@ def test_move(cluster, archive, name, tmp_path):
 
 
 @pytest.mark.parametrize("has_archive", [True, False])
+@pytest.mark.parametrize("has_rollback", [True, False])
 def test_restore_repeats_later_partitions_and_can_discard_later_training(
-    archive, name, tmp_path, has_archive
+    archive, name, tmp_path, has_archive, has_rollback
 ):
     with LocalCluster(1, archive=archive if has_archive else None) as cluster:
         name = f"{name}-{tmp_path.name[-8:]}"
@@ -87,13 +90,24 @@ def test_restore_repeats_later_partitions_and_can_discard_later_training(
         cluster.admin.set_partition(name, ["store-2"], "canary")
 
         output = run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
-        assert "--discard-training" in output
-        fleet.roll_back(to=time.time())
-        cluster.admin.resume_federation(name, confirm=name, take_over=True, trust_credentials=not has_archive)
+        if has_rollback:
+            fleet.roll_back(to=time.time())
+        keeping_command, discarding_command = map(shlex.split, re.findall(r"run: fedkin (.*)", output))
+        run_command(
+            cluster, *(keeping_command if has_rollback else discarding_command), input_text=f"{name}\n"
+        )
 
         assert [each.partition for each in cluster.admin.list_clients(name)] == ["", "", "canary", "de"]
         fleet.run_rounds(1)
-        assert list_contents(fleet.models) == list_contents(expected)
+        if has_rollback:
+            assert list_contents(fleet.models) == list_contents(expected)
+        # The resumption discards the training after it has repeated the partitions.
+        for model, old, client_ids in zip(
+            fleet.models, expected, [{"store-0", "store-1"}] * 2 + [{"store-2"}], strict=True
+        ):
+            assert has_rollback or [each.digest for each in model.lineage] == [
+                each.digest for each in old.lineage if each.client_id in client_ids
+            ]
 
 
 @pytest.mark.parametrize("rollback_time", ["never", "before_backup", "after_backup"])

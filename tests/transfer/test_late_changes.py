@@ -1,5 +1,6 @@
 """A request or command that is delayed changes no state that its sender never saw."""
 
+import itertools
 import json
 import sys
 from contextlib import suppress
@@ -26,7 +27,7 @@ from tests.transfer.commands import (
     run_command,
     suspend_federation,
 )
-from tests.transfer.interruptions import Interruption, StallingAdmin, move_until
+from tests.transfer.interruptions import InterruptingAdmin, Interruption, StallingAdmin, move_until
 
 CHANGES = {
     "erase": (b"DELETE", lambda admin, name: admin.erase_client(name, "a", confirm="a")),
@@ -287,3 +288,26 @@ def test_state_machine_applies_a_record_only_in_its_history(history_offset):
     ]
     expected = Verdict.PREDECESSOR_CHANGED if history_offset else Verdict.APPLIED
     assert [driver.apply(record).verdict for record in late_records] == [expected] * len(late_records)
+
+
+@pytest.mark.parametrize("change", ["revoke", "rotate", "erase", "partition"])
+def test_change_during_the_import_of_a_replacement_waits_for_its_clients(change, first, name, tmp_path):
+    create_history(first, name)
+    transfer.back_up_federation(first.admin, name, tmp_path / "backup")
+    with InterruptingAdmin(first, b"/import?") as admin, pytest.raises(Interruption):
+        transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
+
+    def finish_import_after_two_requests():
+        yield False
+        transfer.restore_federation(first.admin, tmp_path / "backup")
+        yield from itertools.repeat(False)
+
+    with InterruptingAdmin(first, finish_import_after_two_requests()) as admin:
+        {
+            "revoke": lambda: admin.revoke_client(name, "a"),
+            "rotate": lambda: admin.rotate_client(name, "a"),
+            "erase": lambda: admin.erase_client(name, "a", confirm="a"),
+            "partition": lambda: admin.set_partition(name, ["a"], "canary"),
+        }[change]()
+    client = first.admin.find_client(name, "a")
+    assert client.partition == "canary" if change == "partition" else client.is_overriding

@@ -13,7 +13,7 @@ from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import load_credentials
 from fedkin.protocol.archive import TakeOverRequest
-from fedkin.protocol.errors import ConflictError, InvalidRequestError
+from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.messages import Location
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -297,20 +297,6 @@ def test_backup_of_a_rehearsal_stays_a_rehearsal(second, name, path):
     transfer.restore_federation(second.admin, path)
     assert "REHEARSAL" in resume_federation(second, name, "--trust-credentials")
     assert len(list(Path(second.archive).glob(f"federations/{name}/*"))) == 1
-
-
-def test_former_owner_is_told_of_the_uploads_of_a_successor_that_has_given_up(first, second, name, path):
-    suspend_federation(first, name)
-    transfer.restore_federation(second.admin, path)
-    resume_federation(second, name)
-    suspend_federation(second, name)
-    output = run_command(first, "federation", "resume", name, input_text="no\n", exit_code=1)
-    assert f"restore --from-archive {name} --replace" in output
-
-
-def test_field_that_a_node_lacks_is_explained(first, name, path):
-    with pytest.raises(InvalidRequestError, match="earlier release"):
-        first.admin.send_transfer_message("PUT", name, "archive-restore?later_option=1", None, type(None))
 
 
 def test_rehearsal_accepts_its_own_token_although_its_floor_is_ahead_of_the_clock(second, name, path):

@@ -32,6 +32,7 @@ from fedkin.client.transfer.page_streams import describe_lost_upload
 from fedkin.migrations.client.legacy_logs import ChangeLog, read_change_log
 from fedkin.protocol.admin import RestoreGap
 from fedkin.protocol.errors import ConfigurationError, FedkinError, InvalidRequestError
+from fedkin.protocol.take_over import describe_later_upload
 from fedkin.protocol.transfer import ExportSummary, Omission
 
 _confirm_option = click.option("--confirm", metavar="NAME", help="The name again, instead of the prompt.")
@@ -112,16 +113,21 @@ def restore_backup(
     if admin.get_federation(name).phase == "suspended":
         _print_missing_changes(name, missing := admin.find_missing_changes(name))
         options = " --take-over" * bool(missing.plan.other_owner)
+        options += " --keep-training" * missing.plan.needs_training_statement
+        if missing.unknown_cause:
+            click.echo("Repeat those changes yourself. --trust-credentials states that you have.")
+            options += " --trust-credentials"
         click.echo(f"It refuses all clients until you run: fedkin federation resume {name}{options}")
         if missing.plan.other_owner:
             click.echo(
                 f"That states that {missing.plan.other_owner} is stopped for good. To test this copy "
                 f"instead, run: fedkin federation resume {name} --rehearsal"
             )
-        if replaces:
+        if missing.plan.needs_training_statement:
             click.echo(
-                "The clients still hold their training since the backup. Add --keep-training to let them "
-                "upload it, or --discard-training to make them reload the backup's models."
+                "That lets the clients upload their training since the backup. To make them reload the "
+                f"backup's models instead, run: fedkin federation resume {name}"
+                f"{options.replace('--keep-training', '--discard-training')}"
             )
     _print_omissions(omissions)
     if omissions and not accept_missing:
@@ -180,7 +186,9 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     help="Resume it although no archive has all of its changes, or a move's destination may serve.",
 )
 @click.option(
-    "--accept-missing", is_flag=True, help="Resume it although its restore has lost latest uploads or models."
+    "--accept-missing",
+    is_flag=True,
+    help="Resume it although it lacks extensions, latest uploads, models or another cluster's uploads.",
 )
 @click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @click.option(
@@ -434,7 +442,9 @@ def _print_missing_changes(
         click.echo(f"ANOTHER CLUSTER has erased these clients: {', '.join(client_ids)}.")
     if missing.plan.unarchived_sequences:
         click.echo(describe_unarchived_uploads(missing.plan))
-    if missing.may_lack_archived_uploads:
+    if receipt := missing.plan.later_upload:
+        click.echo(f"Warning: {describe_later_upload(name, receipt)}.")
+    elif missing.may_lack_archived_uploads:
         click.echo(
             "This copy is older than the archive. To keep the later uploads, first back it up to a file, and "
             f"run: fedkin federation restore --from-archive {name} --replace"

@@ -18,7 +18,7 @@ from msgspec import Meta, Struct
 
 from fedkin.protocol.admin import CredentialState, StaleReads
 from fedkin.protocol.extensions import Extension
-from fedkin.protocol.messages import ArchiveState, FederationSettings, Location
+from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Receipt
 from fedkin.protocol.rollback_log import RollbackLog
 from fedkin.protocol.schema import compute_digest
 from fedkin.protocol.transfer import MAX_COUNTER, Counter, PhaseStatus, UnixTime
@@ -181,6 +181,10 @@ class TakeOverPlan(Struct, frozen=True):
     missing_extension_count: int = 0
     blocks_move: bool = False
     """Whether the archive has changes that the federation's unfinished import does not descend from."""
+    later_upload: Receipt | None = None
+    """For a copy that has served here, an upload that only another cluster's continuous backup has."""
+    needs_training_statement: bool = False
+    """Whether the restore has replaced a later state. Only then can `discards_training` be required."""
 
 
 class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -207,7 +211,7 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     confirmed_erasure_ids: list[str] = []
     """Those of the plan's `unconfirmed_erasure_ids` whose erasure is to be repeated."""
     accepts_missing: bool = False
-    """Serve it despite the plan's `required_omission` and `missing_extension_count`."""
+    """Serve it despite the plan's `required_omission`, `missing_extension_count` and `later_upload`."""
     later_settings: FederationSettings | None = None
     """Those that the sender knows of. The plan's outrank them."""
     is_dry_run: bool = False

@@ -1,10 +1,12 @@
 """The statements that the resumption of a federation needs. The node enforces them, and the command too."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import asdict, replace
 
 from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, UnavailableError
-from fedkin.protocol.messages import FederationSettings
+from fedkin.protocol.messages import FederationSettings, Receipt
 
 
 def describe_unknown_changes(plan: TakeOverPlan) -> str | None:
@@ -44,6 +46,30 @@ def merge_settings(
     return replace(later, **kept)
 
 
+def check_settings_kept(
+    name: str,
+    setting_names: Iterable[str],
+    current: FederationSettings,
+    plan: TakeOverPlan,
+    local_settings: FederationSettings | None,
+) -> None:
+    """A setting that is set to its value in the backup is no change, and so does not outrank a later one."""
+    merged_names = set(list_changed_settings(current, merge_settings(current, plan, local_settings)))
+    if names := merged_names.intersection(setting_names) - {"catalog_fingerprints"}:
+        raise ConflictError(
+            f"federation {name!r} has the requested {', '.join(sorted(names))} only until its resumption "
+            "repeats a later change: repeat this one after 'resume'"
+        )
+
+
+def describe_later_upload(name: str, receipt: Receipt) -> str:
+    return (
+        f"the archive has later uploads than this copy, such as sequence {receipt.sequence} of "
+        f"{receipt.client_id}: to keep them, back this copy up to a file, and run 'fedkin federation restore "
+        f"--from-archive {name} --replace'"
+    )
+
+
 def check_statements(
     name: str, plan: TakeOverPlan, request: TakeOverRequest, *, is_deleted: bool = False
 ) -> None:
@@ -81,11 +107,16 @@ def check_statements(
             "archive and restore it again, or pass --accept-missing"
         )
     if plan.missing_extension_count and not request.accepts_missing:
-        options += ["--accept-missing"] * (not plan.required_omission)
+        options.append("--accept-missing")
         reasons.append(
             f"it lacks {plan.missing_extension_count} extensions of the model: first repeat each 'fedkin "
             "federation extend' or 'extend-catalog' with the same file, or if that is lost, pass "
             "--accept-missing, which refuses the clients of those shapes"
+        )
+    if plan.later_upload and not request.accepts_missing:
+        options.append("--accept-missing")
+        reasons.append(
+            f"{describe_later_upload(name, plan.later_upload)}. To lose them, pass --accept-missing"
         )
     decided_ids = {*request.skipped_erasure_ids, *request.confirmed_erasure_ids}
     if client_ids := [each for each in plan.unconfirmed_erasure_ids if each not in decided_ids]:
@@ -97,5 +128,5 @@ def check_statements(
     if reasons:
         raise ConflictError(
             f"{prefix}, because {'. Also, '.join(reasons)}. To proceed, add to 'fedkin federation resume "
-            f"{name}': {' '.join(options)}"
+            f"{name}': {' '.join(dict.fromkeys(options))}"
         )

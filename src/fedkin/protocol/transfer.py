@@ -7,7 +7,8 @@ A long history gets a base. The pages then begin after it, and have only those e
 require. The other rows up to the base are the backfill, which follows while the copy already serves.
 """
 
-from typing import Annotated, Literal, TypeAlias
+import re
+from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 from msgspec import Meta, Struct
 
@@ -329,6 +330,27 @@ class PhaseChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 class BackupNotice(Struct, frozen=True, forbid_unknown_fields=True):
     time_s: UnixTime
+
+
+class HistoryId(NamedTuple):
+    """The parts of the text that `Lifecycle.get_history_id` returns."""
+
+    cluster_id: str
+    restore_count: int = 0
+    import_position: int = 0
+    start_ms: int = 0
+
+    @classmethod
+    def parse_text(cls, text: str) -> "HistoryId":
+        """An import can name any text as its source. That equals no history."""
+        match = re.fullmatch(r"([^-]*)-([0-9]{1,20})-([0-9]{1,20})(?:\.([0-9]{1,20}))?", text)
+        return cls(match[1], *map(int, match.groups("0")[1:])) if match else cls(text)
+
+
+def is_same_import(first_history_id: str, second_history_id: str) -> bool:
+    """Whether at most suspensions in place separate the two histories."""
+    first, second = HistoryId.parse_text(first_history_id), HistoryId.parse_text(second_history_id)
+    return first._replace(start_ms=second.start_ms) == second
 
 
 def get_cluster_id(history_id: str) -> str:

@@ -30,7 +30,6 @@ from fedkin.protocol.errors import (
     ConfigurationError,
     ConflictError,
     ExpiredError,
-    InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
     UnavailableError,
@@ -145,6 +144,15 @@ class AdminApi:
             return self.get_phase(name)
         return None
 
+    def wait_for_import(self, name: str) -> PhaseStatus:
+        """Return the status on which a change can be based. An unfinished import lacks clients."""
+        deadline = time.monotonic() + self._transport.timeout_s
+        while (status := self.get_phase(name)).phase == "importing":
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"federation {name!r} cannot be changed until its import is complete")
+            time.sleep(_POLL_INTERVAL_S)
+        return status
+
     def get_cluster_id(self) -> str:
         """Any token is accepted. The result is empty if the server is no node."""
         return self._fetch_response(Request("GET", "/servingz")).headers.get("Fedkin-Cluster-Id", "")
@@ -243,6 +251,17 @@ class AdminApi:
             if status.has_quorum:
                 break
         return status
+
+    def has_upgraded_nodes(self) -> bool:
+        """Return False while a node of release 0.5.0 may answer, which refuses later options."""
+        status = self.get_cluster_status()
+        return status.level >= 2 or all(
+            each.max_level >= 2 for each in status.nodes if each.state != "unreachable"
+        )
+
+    def check_upgraded_nodes(self, option: str) -> None:
+        if not self.has_upgraded_nodes():
+            raise ConflictError(f"{option} needs release 0.5.1 or later on all nodes: upgrade them first")
 
     def finalize_upgrade(self) -> ClusterStatus:
         """End a rolling upgrade. Raises `ConflictError` unless every node is ready and upgraded."""
@@ -409,17 +428,6 @@ class AdminApi:
             if self._unverified_node_endpoints:
                 self._verify_node_endpoints()
             return run_blocking(self._transport.send(request, parse))
-        except InvalidRequestError as error:
-            # This library has chosen every name in these routes' requests.
-            is_transfer = request.path.partition("?")[0].endswith(
-                ("/take-over", "/archive-restore", "/phase")
-            )
-            if is_transfer and ("unknown field" in str(error) or "is unknown or repeated" in str(error)):
-                raise InvalidRequestError(
-                    f"{error}. The node may run an earlier release: use that release's command, or upgrade "
-                    "all nodes first"
-                ) from error
-            raise
         except AuthenticationError as error:
             if self._token.startswith(NAMED_TOKEN_PREFIX):
                 raise

@@ -14,7 +14,7 @@ from fedkin.client.admin.api import DEFAULT_TIMEOUT_S, add_query, create_json_re
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import MissingChanges
 from fedkin.client.admin.replacement import ReplacementApi
-from fedkin.client.admin.resumption import Resumption
+from fedkin.client.admin.resumption import Resumption, SuspendedCopy
 from fedkin.client.admin.tokens import TokenApi
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.transport import Request
@@ -24,7 +24,6 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
-    ConflictError,
     FedkinError,
     InvalidRequestError,
     NotFoundError,
@@ -36,6 +35,7 @@ from fedkin.protocol.messages import (
 from fedkin.protocol.names import generate_token, hash_token
 from fedkin.protocol.replacement import PartitionUpdate
 from fedkin.protocol.schema import Schema
+from fedkin.protocol.take_over import check_settings_kept
 from fedkin.protocol.tokens import TokenInfo
 
 
@@ -94,18 +94,14 @@ class AdminClient(TokenApi, ReplacementApi):
                 del message["encoding"]
         else:
             message = dict(settings)
-        status = self.get_phase(name)
+        status = self.wait_for_import(name)
         path = add_query(
             f"{get_path(name)}/settings", history_id=status.history_id, generation=status.settings_generation
         )
         federation = self._fetch_message(create_json_request("PATCH", path, message), FederationInfo)
-        if status.phase == "suspended" and (
-            names := (message.keys() & self.find_missing_changes(name).settings) - {"catalog_fingerprints"}
-        ):
-            raise ConflictError(
-                f"federation {name!r} has the requested {', '.join(sorted(names))} only until its resumption "
-                "repeats a later change: repeat this one after 'resume'"
-            )
+        if status.phase == "suspended":  # The node has checked only the archive's settings.
+            missing = self.find_missing_changes(name)
+            check_settings_kept(name, message, federation.settings, missing.plan, missing.local_settings)
         self.wait_for_changes(name, invalidates_tokens=False)
         return federation
 
@@ -114,9 +110,9 @@ class AdminClient(TokenApi, ReplacementApi):
 
         It gives the initial values of what is added. If the federation has that shape, nothing changes.
         """
-        schema, status = Schema.from_parameters(parameters), self.get_phase(name)
+        schema, status = Schema.from_parameters(parameters), self.wait_for_import(name)
         if status.phase == "suspended":
-            Resumption(self, self.local_files, name, is_rehearsal=True).prepare_extension(schema.tensors)
+            SuspendedCopy(self, self.local_files, name).prepare_extension(schema.tensors)
         path = add_query(
             f"{get_path(name)}/parameters",
             history_id=status.history_id,
@@ -221,10 +217,10 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def set_partition(self, federation: str, client_ids: Iterable[str], partition: str) -> None:
         """Move clients into `partition`, or with an empty name into the default one, in atomic batches."""
-        status, client_ids = self.get_phase(federation), list(dict.fromkeys(client_ids))
+        status, client_ids = self.wait_for_import(federation), list(dict.fromkeys(client_ids))
         path = add_query(f"{get_path(federation)}/partitions", history_id=status.history_id)
         if status.phase == "suspended":
-            Resumption(self, self.local_files, federation, is_rehearsal=True).add_clients(set(client_ids))
+            SuspendedCopy(self, self.local_files, federation).add_clients(set(client_ids))
         times_ms = {client.client_id: client.partition_time_ms for client in self.list_clients(federation)}
         if unknown_ids := set(client_ids) - times_ms.keys():
             raise NotFoundError(f"client {min(unknown_ids)!r} is not enrolled in federation {federation!r}")
@@ -281,7 +277,7 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def find_missing_changes(self, name: str) -> MissingChanges:
         """Return what a suspended federation lacks. It does not check whether another cluster serves it."""
-        return Resumption(self, self.local_files, name, is_rehearsal=True).find_missing_changes()
+        return SuspendedCopy(self, self.local_files, name).find_missing_changes()
 
     def resume_federation(
         self,
@@ -309,7 +305,8 @@ class AdminClient(TokenApi, ReplacementApi):
         `trust_credentials`). A `rehearsal` instead detaches this copy. If another cluster took it from this
         one, each of that cluster's erasures must be in `skipped_erasure_ids` or in `confirmed_erasure_ids`,
         where None stands for all. A restore that has replaced the federation needs `keep_training` or
-        `discard_training`. `accept_missing` accepts the latest uploads that a damaged backup lacked.
+        `discard_training`. `accept_missing` accepts that it lacks extensions, the latest uploads of a damaged
+        backup, or later uploads that only another cluster's continuous backup has.
         """
         if keep_training and discard_training:
             raise InvalidRequestError("--keep-training and --discard-training exclude each other")
@@ -342,7 +339,7 @@ class AdminClient(TokenApi, ReplacementApi):
         partition: str,
         generations: Mapping[str, int] | None,
     ) -> None:
-        status, items = self.get_phase(federation), list(token_hashes.items())
+        status, items = self.wait_for_import(federation), list(token_hashes.items())
         path = add_query(f"{get_path(federation)}/credentials", history_id=status.history_id, should_wait=0)
         if generations is None:
             generations = self._read_generations(federation, list(token_hashes)) if replace else {}
@@ -355,7 +352,8 @@ class AdminClient(TokenApi, ReplacementApi):
 
     def _prepare_client_path(self, federation: str, client_id: str, route: str, **parameters: str) -> str:
         """Read the client's state, and return a path that names it."""
-        path, history_id = f"{get_path(federation, client_id)}/{route}", self.get_phase(federation).history_id
+        path = f"{get_path(federation, client_id)}/{route}"
+        history_id = self.wait_for_import(federation).history_id
         generation = self._read_generations(federation, [client_id])[client_id]
         return add_query(path, **parameters, history_id=history_id, generation=generation, should_wait=0)
 

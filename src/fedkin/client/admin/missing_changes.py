@@ -11,7 +11,7 @@ from fedkin.protocol.extensions import Extension, count_missing_extensions
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
 from fedkin.protocol.take_over import describe_unknown_changes, list_changed_settings, merge_settings
-from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_cluster_id
+from fedkin.protocol.transfer import COUNTER_MARGIN, HistoryId, PhaseStatus, get_cluster_id
 
 
 @dataclass
@@ -60,10 +60,10 @@ class MissingChanges:
 
     @property
     def may_lack_archived_uploads(self) -> bool:
-        """Whether this copy has served, and another history has written the continuous backup since."""
-        if not (self.status.has_served and (head := self.plan.head)) or head.phase in ("moved", "deleted"):
+        """Whether this cluster has written the continuous backup in a state that its disks have lost."""
+        if not (self.status.has_served and self.plan.other_owner and (head := self.plan.head)):
             return False
-        return bool(self.plan.other_owner) or get_cluster_id(head.history_id) != self.status.cluster_id
+        return head.phase == "active" and get_cluster_id(head.history_id) == self.status.cluster_id
 
     @property
     def known_time_s(self) -> float:
@@ -88,9 +88,10 @@ class MissingChanges:
         if not status.has_served:
             return local.settings
         # Only a rollback of its disks makes it older. Each import counts the generations anew.
-        is_later = get_cluster_id(local.history_id) == status.cluster_id and (
-            (_get_import_position(local.history_id), local.settings_generation)
-            > (_get_import_position(status.history_id), status.settings_generation)
+        saved_id, own_id = HistoryId.parse_text(local.history_id), HistoryId.parse_text(status.history_id)
+        is_later = saved_id.cluster_id == own_id.cluster_id and (
+            (saved_id.import_position, local.settings_generation)
+            > (own_id.import_position, status.settings_generation)
         )
         return local.settings if is_later else None
 
@@ -129,10 +130,6 @@ class MissingChanges:
         time_ms = int(1000 * max(time_s, self.known_time_s))
         counter = max([self.local.counter_floor, *(gap.restored_version for gap in self.report.clients)])
         return time_ms if time_ms > counter else counter + COUNTER_MARGIN
-
-
-def _get_import_position(history_id: str) -> int:
-    return int(history_id.partition(".")[0].rpartition("-")[2])
 
 
 def select_missing_states(

@@ -26,76 +26,27 @@ from fedkin.protocol.transfer import PhaseStatus
 
 
 @dataclass
-class Resumption:
-    """One `federation resume`. See `AdminClient.resume_federation` for the options."""
+class SuspendedCopy:
+    """Finds what a suspended federation lacks, and repeats the part that must precede another change."""
 
     admin: ReplacementApi
     files: LocalFiles
     name: str
-    is_rehearsal: bool = False
-    undeletes: bool = False
-    trusts_credentials: bool = False
-    skipped_erasure_ids: Collection[str] = ()
-    change_logs: Sequence[ChangeLog] = ()
-    accepted_branch_ids: Collection[str] = ()
-    skips_rollbacks: bool = False
-    takes_over: bool = False
-    confirmed_erasure_ids: Collection[str] | None = ()
-    """None if `confirm_changes` asks for each."""
-    discards_training: bool | None = None
-    accepts_missing: bool = False
 
-    def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
-        """`confirm_changes` also learns whether the resumption is permitted, and raises to cancel it."""
-        if not self.is_rehearsal and self.files.save_federation(self.name):
-            self.admin.suspend_federation(self.name)
-        if (status := self.admin.get_phase(self.name)).phase != "suspended":
-            self._continue_serving(status)
-            return
-        missing = self.find_missing_changes()
-        request = self._create_request(missing)
-        try:
-            self._check_request(request, missing)
-        except FedkinError:
-            confirm_changes(missing, False)
-            raise
-        confirm_changes(missing, True)
-        self._repeat_local_changes(missing)
-        has_rollbacks = bool(missing.rollbacks or missing.status.rollback_log or self.discards_training)
-        dependent_ids = self._take_over_federation(request, has_rollbacks).dependent_ids
-        self.files.save_resumption(self.name, missing.status)
-        self.admin.rebuild_models(self.name, dependent_ids)
-
-    def _create_request(self, missing: MissingChanges) -> TakeOverRequest:
-        confirmed_ids = missing.plan.unconfirmed_erasure_ids
-        if self.confirmed_erasure_ids is not None:
-            confirmed_ids = [each for each in confirmed_ids if each in self.confirmed_erasure_ids]
-        return TakeOverRequest(
-            missing.status.generation,
-            missing.status.history_id,
-            self.is_rehearsal,
-            None if self.is_rehearsal else missing.plan.record_count,
-            list(self.skipped_erasure_ids),
-            self.trusts_credentials,
-            self.undeletes,
-            missing.compute_counter_floor(time.time()),
-            missing.local.rollback_log,
-            self.skips_rollbacks,
-            discards_training=self.discards_training,
-            takes_over=self.takes_over and bool(missing.plan.other_owner),
-            confirmed_erasure_ids=confirmed_ids,
-            accepts_missing=self.accepts_missing,
-            later_settings=missing.local_settings if missing.settings else None,
-        )
-
-    def find_missing_changes(self) -> MissingChanges:
+    def find_missing_changes(
+        self,
+        change_logs: Sequence[ChangeLog] = (),
+        branch_ids: Collection[str] = (),
+        *,
+        checks_owner: bool = False,
+    ) -> MissingChanges:
         status, report = self.admin.get_phase(self.name), self.admin.get_restore_report(self.name)
-        plan = self.admin.get_take_over_plan(self.name, checks_owner=not self.is_rehearsal)
-        clients, local, logs = self.admin.list_clients(self.name), LocalChanges(), list(self.change_logs)
+        plan = self.admin.get_take_over_plan(self.name, checks_owner=checks_owner)
+        clients, local, logs = self.admin.list_clients(self.name), LocalChanges(), list(change_logs)
         if plan.chain_state != "complete":
             local = self.files.load_saved_changes(self.name, status, clients)
             logs.append(self.files.read_change_log(self.name, status.origin_id))
-        add_logged_changes(local, logs, self.accepted_branch_ids, status, clients, report.time_s)
+        add_logged_changes(local, logs, branch_ids, status, clients, report.time_s)
         return compute_missing_changes(status, report, clients, plan, local)
 
     def prepare_extension(self, tensors: Sequence[TensorSpec]) -> None:
@@ -140,6 +91,72 @@ class Resumption:
                 self.name, missing.status, dict(states[start : start + MAX_CREDENTIAL_COUNT])
             )
 
+
+@dataclass
+class Resumption(SuspendedCopy):
+    """One `federation resume`. See `AdminClient.resume_federation` for the options."""
+
+    is_rehearsal: bool = False
+    undeletes: bool = False
+    trusts_credentials: bool = False
+    skipped_erasure_ids: Collection[str] = ()
+    change_logs: Sequence[ChangeLog] = ()
+    accepted_branch_ids: Collection[str] = ()
+    skips_rollbacks: bool = False
+    takes_over: bool = False
+    confirmed_erasure_ids: Collection[str] | None = ()
+    """None if `confirm_changes` asks for each."""
+    discards_training: bool | None = None
+    accepts_missing: bool = False
+
+    def resume_federation(self, confirm_changes: Callable[[MissingChanges, bool], None]) -> None:
+        """`confirm_changes` also learns whether the resumption is permitted, and raises to cancel it."""
+        if not self.is_rehearsal and self.files.save_federation(self.name):
+            self.admin.suspend_federation(self.name)
+        if (status := self.admin.get_phase(self.name)).phase != "suspended":
+            self._continue_serving(status)
+            return
+        missing = self.find_missing_changes(
+            self.change_logs, self.accepted_branch_ids, checks_owner=not self.is_rehearsal
+        )
+        request = self._create_request(missing)
+        try:
+            self._check_request(request, missing)
+        except FedkinError:
+            confirm_changes(missing, False)
+            raise
+        confirm_changes(missing, True)
+        self._repeat_local_changes(missing)
+        has_rollbacks = bool(missing.rollbacks or missing.status.rollback_log or self.discards_training)
+        dependent_ids = self._take_over_federation(request, has_rollbacks).dependent_ids
+        self.files.save_resumption(self.name, missing.status)
+        self.admin.rebuild_models(self.name, dependent_ids)
+
+    def _create_request(self, missing: MissingChanges) -> TakeOverRequest:
+        """It omits the needless statements, which a node of release 0.5.0 would refuse."""
+        plan, confirmed_ids = missing.plan, missing.plan.unconfirmed_erasure_ids
+        if self.confirmed_erasure_ids is not None:
+            confirmed_ids = [each for each in confirmed_ids if each in self.confirmed_erasure_ids]
+        keeps_training = self.discards_training is False and plan.needs_training_statement
+        is_incomplete = bool(plan.required_omission or missing.extension_count or plan.later_upload)
+        return TakeOverRequest(
+            missing.status.generation,
+            missing.status.history_id,
+            self.is_rehearsal,
+            None if self.is_rehearsal else missing.plan.record_count,
+            list(self.skipped_erasure_ids),
+            self.trusts_credentials,
+            self.undeletes,
+            missing.compute_counter_floor(time.time()),
+            missing.local.rollback_log,
+            self.skips_rollbacks,
+            discards_training=False if keeps_training else self.discards_training or None,
+            takes_over=self.takes_over and bool(missing.plan.other_owner),
+            confirmed_erasure_ids=confirmed_ids,
+            accepts_missing=self.accepts_missing and is_incomplete,
+            later_settings=missing.local_settings if missing.settings else None,
+        )
+
     def _take_over_federation(self, request: TakeOverRequest, has_rollbacks: bool) -> TakeOverResult:
         """A repeated rollback can outlast the timeout of a request."""
         while has_rollbacks:
@@ -158,16 +175,12 @@ class Resumption:
         if not self.is_rehearsal and missing.status.archive_state != "rehearsal":
             plan = replace(missing.plan, missing_extension_count=missing.extension_count)
             check_statements(self.name, plan, request, is_deleted=missing.is_deleted)
-        if missing.local_states and self._has_dry_run():
+        if request.discards_training:
+            self.admin.check_upgraded_nodes("--discard-training")
+        if request.later_settings:
+            self.admin.check_upgraded_nodes("the repetition of saved settings")
+        if missing.local_states and self.admin.has_upgraded_nodes():
             self.admin.take_over_federation(self.name, replace(request, is_dry_run=True))
-
-    def _has_dry_run(self) -> bool:
-        """A node of release 0.5.0 has neither the dry run nor the refusals that need it."""
-        return all(
-            node.max_level >= 2
-            for node in self.admin.get_cluster_status().nodes
-            if node.state != "unreachable"
-        )
 
     def _repeat_local_changes(self, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""

@@ -34,13 +34,15 @@ def restore_from_archive(
     """
     status = admin.find_phase(name)
     replaced_id = status.history_id if status and replaces else ""
+    if previous_count or accept_missing:
+        admin.check_upgraded_nodes("--previous" if previous_count else "--accept-missing")
     route = add_query(
         "archive-restore",
         replaces=replaced_id or None,
         origin_id=origin_id,
         previous=previous_count or None,
         accepts_missing=int(accept_missing) or None,
-        wait_s=_CHECK_WAIT_S,
+        wait_s=_CHECK_WAIT_S if admin.has_upgraded_nodes() else None,
     )
     for attempt_index in itertools.count():
         admin.send_transfer_message("PUT", name, route, None, type(None))

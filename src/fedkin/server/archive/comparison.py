@@ -6,7 +6,13 @@ from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.archive import ControlRecord, TakeOverPlan
 from fedkin.protocol.extensions import count_missing_extensions
 from fedkin.protocol.take_over import list_changed_settings
-from fedkin.protocol.transfer import ExportSummary, PhaseStatus, get_backup_history_id, is_move_source
+from fedkin.protocol.transfer import (
+    ExportSummary,
+    HistoryId,
+    PhaseStatus,
+    get_backup_history_id,
+    is_move_source,
+)
 from fedkin.server.archive.chains import may_continue_chain
 from fedkin.server.archive.objects import ArchiveObjects
 
@@ -32,6 +38,8 @@ async def compare_with_chain(
     if imported and status.phase == "importing":
         is_source = head.history_id == imported.source_id
         return replace(plan, blocks_move=not (is_source or may_continue_chain(state, federation, head)))
+    count = count_missing_extensions(status.extensions, head.extensions, head.extension_count)
+    plan = replace(plan, missing_extension_count=count)
     if imported and imported.summary and not status.has_served:
         source_id = imported.source_id
         history_id = source_id if is_move_source(source_id) else get_backup_history_id(source_id)
@@ -41,8 +49,6 @@ async def compare_with_chain(
                 plan, chain_state="incomplete", cause=cause, unconfirmed_erasure_ids=plan.erased_ids
             )
         is_later = head.history_id != history_id or head.round_id >= imported.summary.round_id
-    count = count_missing_extensions(status.extensions, head.extensions, head.extension_count)
-    plan = replace(plan, missing_extension_count=count)
     if not is_later:
         return plan
     if status.has_served:
@@ -57,10 +63,11 @@ async def _has_history(
 
     Round ids continue across moves, and only a restore, which begins another history, changes the floor.
     """
+    own_id = HistoryId.parse_text(status.history_id)._replace(restore_count=0)
     async for record in objects.iterate_records(head.federation, head.origin_id):
         is_successor = record.counter_floor == summary.counter_floor and record.round_id > summary.round_id
         # Copies of the disks hold an unfinished import that has served since, with another `restore_count`.
-        is_own = record.history_id.split("-")[::2] == status.history_id.split("-")[::2]
+        is_own = HistoryId.parse_text(record.history_id)._replace(restore_count=0) == own_id
         if is_successor or record.history_id == history_id or is_own:
             return True
     return False

@@ -19,13 +19,15 @@ from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
 from fedkin.server.transfer.importer import Importer
+from fedkin.server.transfer.take_over import TakeOverService
 
 _MAX_CHECK_AGE_S = 30.0
 _MAX_LISTED_OMISSION_COUNT = 5
 
 
 class RestoreStarter:
-    def __init__(self, node: Node, store: ObjectStore) -> None:
+    def __init__(self, node: Node, store: ObjectStore, take_over: TakeOverService) -> None:
+        self._take_over = take_over
         self._node = node
         self._context = node.context
         self._store = store
@@ -69,7 +71,8 @@ class RestoreStarter:
                 manifest = await directory.find_latest_manifest() or manifest
                 self._check_current(old, backup_id, manifest, skipped_count)
         definition = replace(definition, name=name, source_id=source_id, base=None)
-        await Importer(self._node).start_import(definition, replaced_history_id, precondition)
+        time_ms = await self._take_over.check_replacement(name, replaced_history_id, None)
+        await Importer(self._node).start_import(definition, replaced_history_id, precondition, time_ms)
         return True
 
     async def _find_backup(

@@ -24,6 +24,7 @@ from fedkin.protocol.errors import InvalidRequestError, PermissionDeniedError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import get_max_initial_body_bytes
+from fedkin.protocol.take_over import check_settings_kept
 from fedkin.protocol.usage import FederationUsage
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
@@ -49,9 +50,9 @@ _logger = structlog.get_logger()
 
 
 class AdminRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, take_over: TakeOverService) -> None:
         self._node = node
-        self._take_over = TakeOverService(node)
+        self._take_over = take_over
 
     @route("GET", "/v1/federations", "viewer", list[FederationInfo], is_filtered=True)
     async def list_federations(self, request: Request) -> Response:
@@ -102,6 +103,7 @@ class AdminRoutes:
         FederationInfo,
         bytes,
         query=("history_id", "generation"),
+        can_be_pending=True,
     )
     async def extend_federation(self, request: Request) -> Response:
         """Add tensors, and rows along their first axis. The body is the whole larger model.
@@ -114,7 +116,7 @@ class AdminRoutes:
         body = await request.receive_body(None, get_max_initial_body_bytes(encoding))
         federation = await extend_federation(self._node.admin, name, body, _get_change_precondition(request))
         _logger.info("federation_extended", federation=name, initial_digest=federation.initial_digest)
-        return create_json_response(federation)
+        return await self._finish_change(request, name, federation, invalidates_tokens=False)
 
     @route(
         "DELETE",
@@ -170,6 +172,9 @@ class AdminRoutes:
             name, apply_changes, _get_change_precondition(request)
         )
         _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
+        if federation.phase == "suspended":
+            plan = await self._take_over.get_plan(name, is_rehearsal=True)
+            check_settings_kept(name, changes, federation.settings, plan, None)
         return await self._finish_change(request, name, federation, invalidates_tokens=False)
 
     @route(

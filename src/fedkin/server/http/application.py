@@ -30,6 +30,7 @@ from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.pacing import RETRY_DELAY_HEADER
 from fedkin.protocol.renewal import RENEWAL_HEADER
+from fedkin.server.backup.later_uploads import find_later_upload
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.archive_routes import ArchiveRoutes
@@ -67,6 +68,7 @@ from fedkin.server.timeouts import (
     MAX_READ_LATENESS_S,
     REFUSAL_TIMEOUT_S,
 )
+from fedkin.server.transfer.take_over import TakeOverService
 
 MAX_RETRY_AFTER_S = 30
 """A client that ignores `RETRY_DELAY_HEADER` may end its retries after 150 s."""
@@ -101,13 +103,14 @@ class Application:
         self._guard = Guard(node)
         monitoring_routes = MonitoringRoutes(node, self.admission, lambda: self._router)
         self._monitoring_router = Router([monitoring_routes])
+        take_over = TakeOverService(node, find_later_upload)
         self._router = Router(
             [
                 self._client_routes,
-                AdminRoutes(node),
+                AdminRoutes(node, take_over),
                 ReplacementRoutes(node),
-                TransferRoutes(node),
-                ArchiveRoutes(node),
+                TransferRoutes(node, take_over),
+                ArchiveRoutes(node, take_over),
                 TokenRoutes(node),
                 RenewalRoutes(node, self.admission),
                 self._guard,

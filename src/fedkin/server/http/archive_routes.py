@@ -19,10 +19,11 @@ _logger = structlog.get_logger()
 
 
 class ArchiveRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, take_over: TakeOverService) -> None:
         self._archive = node.archive
-        self._take_over = TakeOverService(node)
-        self._restores = RestoreStarter(node, open_store(url)) if (url := node.config.archive) else None
+        self._take_over = take_over
+        url = node.config.archive
+        self._restores = RestoreStarter(node, open_store(url), take_over) if url else None
 
     @route("GET", FEDERATION_PATH + "/take-over", "operator", TakeOverPlan, query=("is_rehearsal",))
     async def get_take_over_plan(self, request: Request) -> Response:

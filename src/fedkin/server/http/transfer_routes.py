@@ -6,6 +6,7 @@ import msgspec
 import structlog
 
 from fedkin.protocol.admin import RestoreReport
+from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.protocol.transfer import (
@@ -32,6 +33,7 @@ from fedkin.server.transfer.backfill_importer import BackfillImporter
 from fedkin.server.transfer.exporter import Exporter
 from fedkin.server.transfer.importer import Importer
 from fedkin.server.transfer.lifecycle import LifecycleService
+from fedkin.server.transfer.take_over import TakeOverService
 
 MAX_IMPORT_BODY_BYTES = 4 * MAX_PAYLOAD_BYTES
 MAX_MESSAGE_BYTES = 128 * 2**10
@@ -46,7 +48,8 @@ class _PayloadRequest(msgspec.Struct):
 
 
 class TransferRoutes:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, take_over: TakeOverService) -> None:
+        self._take_over = take_over
         self._lifecycle = LifecycleService(node)
         self._exporter = Exporter(node)
         self._importer = Importer(node)
@@ -62,9 +65,13 @@ class TransferRoutes:
         """Pause, suspend, resume or hand over a federation, or end its import."""
         name = request.get_name("federation")
         change = decode_json("body", await request.receive_body(None, MAX_MESSAGE_BYTES), PhaseChange)
-        status = await self._lifecycle.change_phase(
-            name, change, Precondition(request.is_abandoned, change.history_id)
-        )
+        precondition = Precondition(request.is_abandoned, change.history_id)
+        is_activation = (change.phase, change.location) == ("active", None)
+        if is_activation and (await self._lifecycle.get_phase(name)).phase == "suspended":
+            body = TakeOverRequest(change.expected_generation, min_counter_floor=change.min_counter_floor)
+            status = (await self._take_over.resume_federation(name, body, precondition)).status
+        else:
+            status = await self._lifecycle.change_phase(name, change, precondition)
         _logger.info("phase_changed", federation=name, phase=status.phase)
         return create_json_response(status)
 
@@ -116,11 +123,10 @@ class TransferRoutes:
         definition = await _receive_message(request, MAX_IMPORT_BODY_BYTES, ExportDefinition)
         if definition.name != name or not definition.source_id:
             raise InvalidRequestError(f"the export must have a source_id and the name {name!r}")
-        replaced_history_id = request.parameters.get("replaces", "")
+        replaced_id = request.parameters.get("replaces", "")
+        time_ms = await self._take_over.check_replacement(name, replaced_id, get_credential_time(request))
         return _create_response(
-            await self._importer.start_import(
-                definition, replaced_history_id, get_precondition(request), get_credential_time(request)
-            )
+            await self._importer.start_import(definition, replaced_id, get_precondition(request), time_ms)
         )
 
     @route("DELETE", FEDERATION_PATH + "/import", "admin", bool, query=("source_id",))

@@ -27,6 +27,7 @@ from fedkin.protocol.transfer import (
     PageRows,
     UploadBatch,
     get_backup_history_id,
+    is_same_import,
 )
 from fedkin.server.node import Node
 from fedkin.server.operations.admin import create_deletion_record
@@ -40,14 +41,12 @@ from fedkin.server.transfer.import_steps import (
     store_uploads,
     wait_for_upload,
 )
-from fedkin.server.transfer.take_over import TakeOverService
 
 
 class Importer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._context = node.context
-        self._take_over = TakeOverService(node)
 
     async def start_import(
         self,
@@ -58,7 +57,8 @@ class Importer:
     ) -> ImportStatus:
         """Create the federation in the phase `importing`, or return the progress of the same import.
 
-        A replacement is a conflict if `credential_time_ms` is not that of the replaced federation.
+        A replacement is a conflict if `credential_time_ms` is not that of the replaced federation. Unless
+        that is an unfinished import, pass the result of `TakeOverService.check_replacement`.
         """
         with reject_invalid():
             shapes = await asyncio.to_thread(check_export_definition, definition)
@@ -67,12 +67,7 @@ class Importer:
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
         if old and (self._get_history_id(old) == replaced_history_id or _is_outdated(old, definition)):
-            deletion = create_deletion_record(old)
-            credential_time_ms = await self._take_over.check_removal(
-                name, credential_time_ms, is_deletion=False
-            )
-            deletions = [replace(deletion, expected_credential_time_ms=credential_time_ms)]
-        if old and deletions:
+            deletions = [replace(create_deletion_record(old), expected_credential_time_ms=credential_time_ms)]
             _check_same_origin(old, definition)
         if old and deletions and (extended := _add_later_shapes(definition, old)):
             with reject_invalid():
@@ -150,8 +145,8 @@ class Importer:
 
     async def _revoke_ambiguous_tokens(self, definition: ExportDefinition, old: Federation | None) -> None:
         """Without an `origin_id`, only the backup's history shows that the named tokens are its own."""
-        backup_id = get_backup_history_id(definition.source_id).partition(".")[0]
-        if definition.origin_id or (old and self._get_history_id(old).partition(".")[0] == backup_id):
+        backup_id = get_backup_history_id(definition.source_id)
+        if definition.origin_id or (old and is_same_import(self._get_history_id(old), backup_id)):
             return
         for token in list(self._context.state.cluster.tokens.values()):
             if (token.federation, token.origin_id, token.is_revoked) == (definition.name, "", False):

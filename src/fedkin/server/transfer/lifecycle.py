@@ -8,11 +8,11 @@ from fedkin.ledger.records import BackupRecord, DeletionRecord, PhaseRecord
 from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import RestoreGap, RestoreReport
-from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import ConflictError, InvalidRequestError
 from fedkin.protocol.transfer import (
     PhaseChange,
     PhaseStatus,
+    is_same_import,
 )
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, report_partial_change
@@ -21,7 +21,6 @@ from fedkin.server.state.phases import (
     create_phase_status,
 )
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
-from fedkin.server.transfer.take_over import TakeOverService
 
 _CLIENTS_PER_STEP = 1024
 
@@ -31,7 +30,6 @@ class LifecycleService:
         self._admin = node.admin
         self._context = node.context
         self._archive = node.archive
-        self._take_over = TakeOverService(node)
 
     async def get_phase(self, name: str) -> PhaseStatus:
         await self._admin.wait_until_current()
@@ -49,14 +47,13 @@ class LifecycleService:
         status, generation = await self.get_phase(name), change.expected_generation
         federation = self._context.state.federations.get(name)
         # A suspension in place starts a history, so its repetition finds another one, of the same import.
-        import_id = _get_import_id(status.history_id)
+        history_id = status.history_id
         is_suspended = change.phase == status.phase == "suspended" and status.generation == generation + 1
-        if is_suspended and _get_import_id(change.history_id) == import_id:
+        if is_suspended and is_same_import(change.history_id, history_id):
             return status
         precondition.check_history(self._context, federation)
         if (status.phase, change.phase) == ("suspended", "active"):
-            request = TakeOverRequest(generation, min_counter_floor=change.min_counter_floor)
-            return (await self._take_over.resume_federation(name, request, precondition)).status
+            raise ConflictError(f"federation {name!r} was suspended meanwhile, so it needs a resumption")
         floor = max(compute_counter_floor(), change.min_counter_floor)
         record = PhaseRecord(name, generation, change.phase, change.location, floor, change.is_pending)
         if change.is_rehearsal and (
@@ -73,7 +70,7 @@ class LifecycleService:
         with report_partial_change():
             status = await self.get_phase(name)
         expected = (change.phase, generation + 1 if status.history_id else 0, change.location)
-        is_replaced = _get_import_id(status.history_id) != import_id
+        is_replaced = not is_same_import(status.history_id, history_id)
         if is_replaced or (status.phase, status.generation, status.location) != expected:
             raise ConflictError(
                 f"federation {name!r} is {status.phase} in generation {status.generation}, and cannot become "
@@ -120,11 +117,6 @@ def _complete_record(record: PhaseRecord, federation: Federation) -> PhaseRecord
     # The floor of a restore in place also names the new history.
     floor = max(record.counter_floor, lifecycle.history_start_ms + 1)
     return replace(record, counter_floor=floor, history=lifecycle.history_key)
-
-
-def _get_import_id(history_id: str) -> str:
-    """Return the part that a suspension in place keeps."""
-    return history_id.partition(".")[0]
 
 
 def _describe_restore_gap(client: Client) -> RestoreGap | None:

@@ -2,8 +2,8 @@
 
 import asyncio
 import itertools
-from collections.abc import Mapping, Set
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Mapping, Set
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
@@ -11,7 +11,7 @@ from fedkin.attention import validate_settings
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S
 from fedkin.ledger.records import ChainClaimRecord, PhaseRecord, SettingsRecord
 from fedkin.ledger.state import Client, Federation
-from fedkin.object_store import ObjectStoreError
+from fedkin.object_store import ObjectStore, ObjectStoreError
 from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, CredentialState
 from fedkin.protocol.archive import (
     IDENTITY_KEY,
@@ -23,9 +23,11 @@ from fedkin.protocol.archive import (
     WriterProgress,
 )
 from fedkin.protocol.errors import ConfigurationError, ConflictError, PermissionDeniedError, UnavailableError
+from fedkin.protocol.messages import Receipt
 from fedkin.protocol.take_over import check_statements, list_changed_settings, merge_settings
-from fedkin.protocol.transfer import COUNTER_MARGIN, get_cluster_id
+from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
+from fedkin.server.archive.chains import may_be_rehearsal
 from fedkin.server.archive.comparison import compare_with_chain, list_edited_settings
 from fedkin.server.archive.objects import RESET_ADVICE, ArchiveContentError
 from fedkin.server.archive.owners import OwnerMonitor, find_other_owner
@@ -33,6 +35,7 @@ from fedkin.server.archive.writer import read_progress
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, check_generation
 from fedkin.server.replacement.repetition import RollbackRepeater
+from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import (
     compute_counter_floor,
     create_phase_status,
@@ -43,6 +46,8 @@ from fedkin.server.state.phases import (
 )
 
 _ARCHIVE_TIMEOUT_S = 10.0
+
+UploadFinder: TypeAlias = Callable[[NodeContext, ObjectStore, Federation, str], Awaitable[Receipt | None]]
 
 
 class _Findings(NamedTuple):
@@ -55,7 +60,9 @@ class _Findings(NamedTuple):
 
 
 class TakeOverService:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, find_later_upload: UploadFinder) -> None:
+        """`find_later_upload` reads continuous backups, whose package depends on this one."""
+        self._find_later_upload = find_later_upload
         self._node = node
         self._context = node.context
         self._owners = OwnerMonitor()
@@ -80,6 +87,16 @@ class TakeOverService:
         federation = context.registry.get_runtime(name).federation
         status = create_phase_status(context.config, context.state, federation)
         return TakeOverResult(status, self._node.credentials.list_dependent_ids(name))
+
+    async def check_replacement(
+        self, name: str, history_id: str, credential_time_ms: int | None
+    ) -> int | None:
+        """As `check_removal`, if the federation has `history_id`."""
+        await self._node.admin.wait_until_current()
+        context, federation = self._context, self._context.state.federations.get(name)
+        if federation and get_history_id(context.config.cluster_id, context.state, federation) == history_id:
+            return await self.check_removal(name, credential_time_ms, is_deletion=False)
+        return credential_time_ms
 
     async def check_removal(
         self, name: str, credential_time_ms: int | None, *, is_deletion: bool
@@ -151,8 +168,11 @@ class TakeOverService:
                 raise ConflictError(
                     f"federation {name!r} has changed in the archive meanwhile: repeat the command"
                 )
-        else:
-            _check_not_owner(federation, plan, writer_id)
+        elif not lifecycle.is_rehearsal and self._is_owner(federation, plan):
+            raise ConflictError(  # A rehearsal would detach the only real copy for good.
+                f"this cluster owns federation {name!r}, so it cannot become a rehearsal: check the admin "
+                "file, or resume it without --rehearsal"
+            )
         later_settings = merge_settings(settings, plan, request.later_settings)
         quotas = {(each.share, each.max_storage_bytes) for each in (settings, later_settings)}
         if len(quotas) > 1 and not (may_set_quotas or plan.later_settings):
@@ -215,12 +235,34 @@ class TakeOverService:
                 )
             if plan.chain_state != "unreachable" and not federation.lifecycle.is_rehearsal:
                 plan = await self._add_owner(federation, findings._replace(plan=plan), is_rehearsal)
+            if archiver and status.has_served and plan.head and plan.head.phase != "deleted":
+                store, origin_id = archiver.objects.store, findings.origin_id
+                receipt = await self._find_later_upload(context, store, federation, origin_id)
+                plan = replace(plan, later_upload=receipt)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
             return _Findings(TakeOverPlan("unreachable", str(error)))
         lifecycle = federation.lifecycle  # Only the suspension that ends the import needs the statement.
         omissions = lifecycle.imported.omissions if lifecycle.imported and lifecycle.generation == 1 else []
         text = next((each.description for each in omissions if each.is_required), "")
-        return findings._replace(plan=replace(plan, required_omission=text))
+        has_replaced = lifecycle.is_replacement and lifecycle.generation == 1
+        plan = replace(plan, required_omission=text, needs_training_statement=has_replaced)
+        return findings._replace(plan=plan)
+
+    def _is_owner(self, federation: Federation, plan: TakeOverPlan) -> bool:
+        """Whether this cluster has served the real federation last, and has no sign of being a copy."""
+        context, lifecycle = self._context, federation.lifecycle
+        if lifecycle.chain and lifecycle.chain.is_resuming:  # An interrupted take-over can be given up.
+            return False
+        if head := plan.head:
+            is_own = head.writer_id == context.state.cluster.archive.writer_id
+            return is_own and head.phase in ("active", "suspended")
+        if lifecycle.chain:
+            return True
+        if has_rehearsal_origin(lifecycle.origin_id) or may_be_rehearsal(
+            context.config.cluster_id, federation
+        ):
+            return False
+        return _was_served_last(federation, create_phase_status(context.config, context.state, federation))
 
     async def _add_owner(
         self, federation: Federation, findings: _Findings, is_rehearsal: bool
@@ -366,14 +408,13 @@ def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:
     return {federation.clients_by_index[each].client_id: int(uploads["sequence"][each]) for each in indexes}
 
 
-def _check_not_owner(federation: Federation, plan: TakeOverPlan, writer_id: str) -> None:
-    """A rehearsal would detach the only real copy for good."""
-    chain = federation.lifecycle.chain
-    if chain and not chain.is_resuming and (not plan.head or plan.head.writer_id == writer_id):
-        raise ConflictError(
-            f"this cluster owns federation {federation.name!r}, so it cannot become a rehearsal: check the "
-            "admin file, or resume it without --rehearsal"
-        )
+def _was_served_last(federation: Federation, status: PhaseStatus) -> bool:
+    """Whether an administrator has suspended it here, or has replaced it by this cluster's own backup."""
+    lifecycle = federation.lifecycle
+    if not status.has_served:
+        return lifecycle.is_replacement and get_cluster_id(status.source_id or "") == status.cluster_id
+    # A suspension for copied disks does not raise the floor to the start of its history.
+    return lifecycle.history_start_ms == lifecycle.counter_floor and not lifecycle.hand_over
 
 
 def _compute_floor(plan: TakeOverPlan) -> int:

@@ -1,0 +1,115 @@
+"""No `resume` gives up the real federation's uploads, or its only copy, without a statement."""
+
+import numpy as np
+import pytest
+
+from fedkin.client import transfer
+from fedkin.protocol.errors import ConflictError
+from fedkin.testing import LocalCluster
+from tests.archive.clusters import (
+    create_federation,
+    get_phase,
+    kill_nodes,
+    send_admin_request,
+    sync_client,
+    unmount_archive,
+)
+from tests.archive.test_continuous_backup import SETTINGS, wait_for_backup
+from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.transfer.commands import run_command, suspend_federation
+from tests.transfer.test_statements import RESUME, send_take_over
+
+
+def pass_federation(event, first, second, backup_path):
+    if event == "move":
+        transfer.move_federation(first.admin, second.admin, "chain", second.endpoints, None)
+        return
+    suspend_federation(first, "chain")
+    transfer.back_up_federation(first.admin, "chain", backup_path)
+    transfer.restore_federation(second.admin, backup_path)
+    run_command(second, *RESUME)
+
+
+@pytest.mark.parametrize("choice", ["restore", "accept", "no later upload"])
+@pytest.mark.parametrize("event", ["move", "take-over"])
+def test_former_owner_does_not_serve_without_the_uploads_of_its_lost_successor(event, choice, tmp_path):
+    options = {"archive": tmp_path / "archive", "node_settings": SETTINGS}
+    with LocalCluster(1, **options) as first, LocalCluster(1, **options) as second:
+        client, _ = create_federation(first)
+        pass_federation(event, first, second, tmp_path / "backup")
+        if choice != "no later upload":
+            assert sync_client(RawClient(second, client.token, client.prefix), 2).status == 200
+        wait_for_backup(second)
+        kill_nodes(second)
+        suspend_federation(first, "chain")
+        if choice != "no later upload":
+            output = run_command(first, *RESUME, "--take-over", exit_code=1)
+            assert "sequence 2 of a" in output and "restore --from-archive chain --replace" in output
+            send_take_over(first, takes_over=True).assert_error(409, "conflict", "--accept-missing")
+        if choice == "restore":
+            run_command(first, "federation", "restore", "--from-archive", "chain", "--replace")
+        statements = {"restore": ["--keep-training"], "accept": ["--accept-missing"]}.get(choice, [])
+        run_command(first, *RESUME, "--take-over", *statements)
+        status = send_admin_request(first, "GET", "/clients/a/uploads/2").status
+        assert status == (200 if choice == "restore" else 404)
+
+
+@pytest.mark.parametrize("event", ["suspend", "replace"])
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_only_real_copy_does_not_become_a_rehearsal(has_archive, event, tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        client, _ = create_federation(cluster)
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        if event == "suspend":
+            suspend_federation(cluster, "chain")
+        else:
+            transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+        assert "this cluster owns" in run_command(cluster, *RESUME, "--rehearsal", exit_code=1)
+        send_take_over(cluster, is_rehearsal=True).assert_error(409, "conflict", "this cluster owns")
+        statements = ["--trust-credentials"] * (not has_archive) + ["--keep-training"] * (event == "replace")
+        run_command(cluster, *RESUME, *statements)
+        assert sync_client(client, 2).status == 200
+
+
+def test_extension_by_http_is_complete_only_once_it_is_archived():
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        admin, body = RawClient(cluster, cluster.admin_token, "/v1/federations/chain"), create_body(0, size=8)
+        with unmount_archive(cluster):
+            assert admin.send("PUT", "/parameters", body).status == 202
+        cluster.admin.wait_for_changes("chain")
+        assert admin.send("PUT", "/parameters", body).status == 200
+
+
+def test_archive_without_the_history_of_the_backup_still_names_its_extensions(tmp_path):
+    """The backup is from before the move into the archive, and from before a restore there."""
+    with LocalCluster(1, archive=None) as source, LocalCluster(1) as destination:
+        create_federation(source)
+        transfer.back_up_federation(source.admin, "chain", tmp_path / "backup")
+        suspend_federation(source, "chain")
+        run_command(source, *RESUME, "--trust-credentials")
+        transfer.move_federation(source.admin, destination.admin, "chain", destination.endpoints, None)
+        destination.admin.extend_federation(
+            "chain", create_parameters(size=4) | {"added": np.zeros(2, np.float32)}
+        )
+        destination.admin.delete_federation("chain", confirm="chain")
+        transfer.restore_federation(destination.admin, tmp_path / "backup")
+        assert (
+            "no record of the cluster's history"
+            in destination.admin.find_missing_changes("chain").unknown_cause
+        )
+        output = run_command(destination, *RESUME, "--undelete", "--trust-credentials", exit_code=1)
+        assert "it lacks 1 extensions" in output
+
+
+def test_setting_that_the_resumption_would_override_is_refused_over_http(tmp_path):
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        old_count = get_phase(cluster)["settings"]["neighbor_count"]
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        cluster.admin.update_settings("chain", {"neighbor_count": old_count + 1})
+        transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+        response = send_admin_request(cluster, "PATCH", "/settings", {"neighbor_count": old_count})
+        response.assert_error(409, "conflict", "repeat this one after 'resume'")
+        with pytest.raises(ConflictError, match="after 'resume'"):
+            cluster.admin.update_settings("chain", {"neighbor_count": old_count})
