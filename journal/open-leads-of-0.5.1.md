@@ -49,10 +49,7 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 |---|---|
 | After `resume --discard-training`, a restore of a later backup of the original history serves the discarded models, and prints that clients reload | Seen |
 | `resume` prints "so its clients reload" when only replaced versions are refused | Seen |
-| After an erasure, an upload without a base version is applied. After a rollback it is refused | Seen |
 | A rollback driver logs `rollback_failed` with a `KeyError`, since `CopyPlan.needs_profile` reads the live client. The rollbacks finished | Seen |
-| At level 1, nothing prevents a readmission before an erasure is complete, and `complete_erasures` then skips the client | Read |
-| `complete_erasures` compares a copy's wall time with a credential time that can be ahead, and could erase a valid copy | Read |
 
 ## Access and HTTP
 

@@ -11,3 +11,5 @@
 **Cost.** An earlier client fails up to once for each node, and once more. A current client that has lost the first refusal's response can get `InvalidUploadError` for that upload.
 
 **Test.** `test_not_modified_counts_as_a_read_and_a_repeated_upload_as_invalid`.
+
+**Later.** The ledger now [records the refusal](refused-upload-is-applied-after-a-read.md), so the second attempt is final on any node.

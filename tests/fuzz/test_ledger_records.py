@@ -132,6 +132,7 @@ def generate_records(driver):
     )
     yield records.CopiedModelsRecord("f", history, [copy, CopiedModel(0, 2, origin, "", [], [])], 7, 1)
     yield records.ModelReadRecord("f", history, "b", 2)
+    yield records.RefusalRecord("f", history, "b", 1, 3, "ab" * 32)
     copy = CopiedModel(2, 0, ModelOrigin("like", 1, 2, False), "ab" * 32, [(2, 1, 1)], [1.0])
     yield records.CopiedModelsRecord("f", history, [copy], 8)
     yield records.ChangeLogRecord("f", log)

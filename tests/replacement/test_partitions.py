@@ -12,7 +12,8 @@ from fedkin.protocol.replacement import PartitionUpdate
 from fedkin.protocol.schema import Schema
 from tests.http.raw_client import RawClient
 from tests.replacement.fleet import Fleet, list_input_ids
-from tests.transfer.commands import run_command
+from tests.replacement.test_repetition import restore_backup
+from tests.transfer.commands import restart_nodes, run_command
 
 
 @pytest.mark.parametrize("rule", ["adaptive", "fedamp", "fedaghn"])
@@ -63,6 +64,32 @@ def test_enrollment_and_change_fence_off_new_and_rebuilt_models(cluster, name, t
     fleet.roll_back(to_round=round_id)
     assert list_input_ids(fleet.read_models()[3]) == {"de-0", "de-1"}
     assert "canary" in run_command(cluster, "client", "list", name)
+
+
+@pytest.mark.parametrize("event", [None, "restart", "restore", "rebuild", "rotation", "rollback"])
+def test_upload_from_another_partition_is_no_neighbor(cluster, name, tmp_path, event):
+    fleet, admin = Fleet(cluster, name, 5), cluster.admin
+    admin.set_partition(name, ["store-0", "store-4"], "canary")
+    round_id = fleet.run_rounds(3)
+    assert "store-0" not in list_input_ids(fleet.models[1])
+    admin.set_partition(name, ["store-0"], "")
+    if event == "restart":
+        restart_nodes(cluster)
+    elif event == "restore":
+        run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+        restore_backup(cluster, name, tmp_path / "backup")
+    elif event == "rebuild":
+        admin.erase_client(name, "store-4", confirm="store-4")
+        assert fleet.clients[0].get_model().version > fleet.models[0].version
+    elif event == "rotation":
+        fleet.clients[0] = Client(admin.rotate_client(name, "store-0"), tmp_path / "state")
+    elif event == "rollback":
+        fleet.run_rounds(1, indexes=[0])
+        fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+    fleet.run_rounds(1, indexes=[1, 2, 3])
+    assert not any("store-0" in list_input_ids(model) for model in fleet.models[1:4])
+    fleet.run_rounds(2, indexes=[0, 1, 2, 3])
+    assert "store-0" in list_input_ids(fleet.models[3])
 
 
 def test_late_change_does_not_undo_a_later_one(cluster, name):

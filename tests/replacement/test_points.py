@@ -15,7 +15,7 @@ from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.replacement.fleet import Fleet, list_contents, list_input_ids
 from tests.replacement.test_repetition import restore_backup
-from tests.transfer.commands import run_command
+from tests.transfer.commands import restart_nodes, run_command
 
 SKEWED_NODE_SCRIPT = """
 import pathlib, sys, time
@@ -228,7 +228,6 @@ def test_time_after_which_a_since_corrected_clock_has_dated_all_uploads(tmp_path
             assert list_contents(fleet.read_models()) == list_contents(expected)
 
 
-@pytest.mark.xfail(strict=True, raises=ExpiredError, reason="an initial version has no row in the history")
 def test_initial_version_stays_readable_after_a_second_suspension(cluster, name):
     fleet, versions = Fleet(cluster, name, 1), []
     for _ in range(2):
@@ -236,3 +235,25 @@ def test_initial_version_stays_readable_after_a_second_suspension(cluster, name)
         cluster.admin.resume_federation(name, confirm=name)
         versions.append(fleet.clients[0].get_model().version)
     assert not cluster.admin.get_lineage(name, "store-0", versions[0]).lineage
+
+
+def test_initial_versions_of_many_rollbacks_stay_readable(cluster, name):
+    fleet, versions = Fleet(cluster, name, 1), []
+    for _ in range(18):
+        fleet.run_rounds(1)
+        fleet.roll_back(to_round=0)
+        versions.append(fleet.read_models()[0].version)
+    assert not any(cluster.admin.get_lineage(name, "store-0", each).lineage for each in versions)
+
+
+def test_refused_upload_without_a_base_version_stays_refused_after_a_read(cluster, name):
+    cluster.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(cluster, name, "store")
+    receipts = [client.send("PUT", f"/uploads/{each}", create_body(each, size=4)).json for each in (1, 2)]
+    cluster.admin.rollback_federation(name, confirm=name, to_round=receipts[0]["round_id"])
+    client.send("PUT", "/uploads/3", body := create_body(3, size=4)).assert_error(409, "model_replaced")
+    assert client.send("GET", "/model").status == 200
+    restart_nodes(cluster)
+    client.send("PUT", "/uploads/3", body).assert_error(400, "invalid_upload")
+    client.send("PUT", "/uploads/3?return=model", body).assert_error(409, "model_replaced")
+    assert client.send("PUT", "/uploads/3", create_body(4, size=4)).status == 200

@@ -150,7 +150,10 @@ class Operator:
             path = f"/uploads/{client.sequence}?return=model"
 
             def send_upload():
-                response = self.open_client(client_id, client.token).send("PUT", path, BODY)
+                sender = self.open_client(client_id, client.token)
+                if (client_id, 1) in self.erased_uploads and sender.send("GET", "/model").status != 200:
+                    return None
+                response = sender.send("PUT", path, BODY)
                 assert response.status in (200, 429, 503, 504), response.body
                 return response.status == 200 and response
 

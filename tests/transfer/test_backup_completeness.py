@@ -79,6 +79,7 @@ def test_lost_upload_of_a_readmitted_client_erases_none_of_its_lineages(second, 
         create_history(source, name)
         source.admin.erase_client(name, "b", confirm="b")
         with Client(source.admin.rotate_client(name, "b"), source.directory / "readmitted") as client:
+            client.get_model()
             model, latest = (sync_client(client, nonce) for nonce in (10, 11))
         expected = source.admin.get_lineage(name, "b", model.version)
         payload = source.admin.get_upload(name, "b", latest.lineage[0].sequence).popitem()[1].tobytes()

@@ -13,6 +13,7 @@ from fedkin.protocol.messages import ClientStatus, Receipt, Replacement
 
 _TOKEN_PREFIX_LENGTH = 12
 _MAX_RETIRED_TOKEN_COUNT = 8
+_MAX_INITIAL_VERSION_COUNT = 1024
 
 
 class Upload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -91,6 +92,8 @@ class ClientQueries(CredentialFields):
         min_base_version: int
         has_unread_rollback: bool
         replacements: tuple[Replacement, ...]
+        erasure_floor_version: int | None
+        initial_versions: tuple[int, ...]
 
     @property
     def version(self) -> int:
@@ -115,11 +118,17 @@ class ClientQueries(CredentialFields):
         return self.min_base_version == FENCED_VERSION
 
     def is_initial_version(self, version: int) -> bool:
-        return version in (0, self.base_version, self.erasure_base_version) or any(
+        return version in (0, self.base_version, self.erasure_base_version, *self.initial_versions) or any(
             each.is_initial
             and (each.version == version or (each.is_exact and each.source_version == version))
             for each in self.replacements
         )
+
+    def retire_base_version(self) -> None:
+        """From level 2, call it before `base_version` rises."""
+        if self.base_version:
+            versions = *self.initial_versions, self.base_version
+            self.initial_versions = versions[-_MAX_INITIAL_VERSION_COUNT:]  # type: ignore[misc]
 
     @property
     def has_copied_model(self) -> bool:
@@ -137,9 +146,15 @@ class ClientQueries(CredentialFields):
         return self.erasure_base_version or (self.base_version if self.erased_sequence else 0)
 
     @property
+    def erasure_floor(self) -> int:
+        """Training from an earlier version precedes the last erasure."""
+        floor = self.erasure_floor_version
+        return self.first_unerased_version if floor is None else floor
+
+    @property
     def first_valid_version(self) -> int:
         """A rollback or an erasure has replaced the earlier ones, so training from them is refused."""
-        return max(0 if self.is_fenced else self.min_base_version, self.first_unerased_version)
+        return max(0 if self.is_fenced else self.min_base_version, self.erasure_floor)
 
     def is_version_erased(self, version: int) -> bool:
         return version < self.first_unerased_version
@@ -150,10 +165,9 @@ class ClientQueries(CredentialFields):
     def get_status(self) -> ClientStatus:
         sequence, rollback_version = self.highest_sequence, self.first_valid_version
         # A restore loses the reads after its backup.
-        mark, rollback_versions = self.restore_mark, [each.version for each in self.replacements[-1:]]
-        is_restored = rollback_versions != [rollback_version] or bool(
-            mark and rollback_version <= mark.version
-        )
+        mark, versions = self.restore_mark, [each.version for each in self.replacements[-1:]]
+        is_repeated = rollback_version not in (*versions, self.first_unerased_version)
+        is_restored = is_repeated or bool(mark and rollback_version <= mark.version)
         status = ClientStatus(
             self.client_id,
             sequence,
@@ -210,3 +224,19 @@ class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     partition: str = ""
     partition_time_ms: int = 0
     """`Lifecycle.credential_time_ms` at the last change of `partition`."""
+    erasure_floor_version: int | None = None
+    """The version that the last erasure gave it where it first took place. None until level 2 completes it.
+
+    This field and the following ones keep their defaults at level 1.
+    """
+    initial_versions: tuple[int, ...] = ()
+    """The earlier values of `base_version` since the last erasure."""
+    partition_sequence: int = 0
+    """The uploads up to this sequence are from an earlier partition, and are no neighbors."""
+    refused_upload: tuple[int, str] | None = None
+    """The sequence and the body's digest of the last replaced upload that stated no base version."""
+
+    def remove_level_2_fields(self) -> "ClientRow":
+        """Return the row as release 0.5.0 reads it."""
+        names = self.__struct_fields__
+        return ClientRow(*(getattr(self, name) for name in names[: names.index("erasure_floor_version")]))

@@ -34,6 +34,7 @@ UPLOAD_OFFSET, MODEL_OFFSET, SELF_WEIGHT_OFFSET = map(get_offset, ("upload", "mo
 _NEIGHBOR_COUNT_OFFSET = get_offset("model", "neighbor_count")
 _ORDINAL_WORD = get_offset("upload", "ordinal") // 8
 _HAS_UPLOAD_WORD = get_offset("upload", "federation_id") // 8
+_SEQUENCE_WORD = get_offset("upload", "sequence") // 8
 _HAS_TOKEN_WORD = get_offset("has_token") // 8
 _MIN_BASE_VERSION_WORD = get_offset("min_base_version") // 8
 _GROUP_BYTES = 8 * GROUP_SIZE
@@ -60,6 +61,8 @@ class ClientTable:
         self.profiles = ProfileTable()
         self.erased_indexes: set[int] = set()
         """The clients with an `erased_sequence`."""
+        self.partition_sequences: dict[int, int] = {}
+        """By index, `ClientRow.partition_sequence` of the clients that have one."""
         self.client_count = 0
         self._header = np.zeros((), TABLE_HEADER_DTYPE)
         self._header["profile_header_address"] = self.profiles.header_address
@@ -168,6 +171,7 @@ class ClientTable:
         return (
             bool(self.words[start + _HAS_TOKEN_WORD] and self.words[start + _HAS_UPLOAD_WORD])
             and not is_fenced
+            and self.words[start + _SEQUENCE_WORD] > self.partition_sequences.get(index, 0)
         )
 
     def list_neighbor_ids(self, start: int, stop: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:

@@ -64,6 +64,10 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     replacements: tuple[Replacement, ...] = ()
     stored_partition: str = ""
     partition_time_ms: int = 0
+    erasure_floor_version: int | None = None
+    initial_versions: tuple[int, ...] = ()
+    stored_partition_sequence: int = 0
+    refused_upload: tuple[int, str] | None = None
 
     credential_generation = _create_column("credential_generation")
     base_version = _create_column("base_version")
@@ -117,14 +121,27 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
         self.table.profiles.set_partition(self.index, partition)
 
     @property
+    def partition_sequence(self) -> int:
+        return self.stored_partition_sequence
+
+    @partition_sequence.setter
+    def partition_sequence(self, sequence: int) -> None:
+        if sequence or self.stored_partition_sequence:
+            self.stored_partition_sequence = self.table.partition_sequences[self.index] = sequence
+            self.update_inclusion()
+
+    def update_inclusion(self) -> None:
+        if self._has_profile:
+            self.table.profiles.set_inclusion(self.index, self.table.can_be_neighbor(self.index))
+
+    @property
     def token_hash(self) -> str | None:
         return self.stored_token_hash
 
     @token_hash.setter
     def token_hash(self, token_hash: str | None) -> None:
         self.stored_token_hash, self._has_token = token_hash, bool(token_hash)
-        if self._has_profile:
-            self.table.profiles.set_inclusion(self.index, self.table.can_be_neighbor(self.index))
+        self.update_inclusion()
 
     @property
     def restore_mark(self) -> RestoreMark | None:

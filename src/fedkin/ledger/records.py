@@ -229,6 +229,8 @@ class ErasureRecord(_Record, frozen=True):
     is_repeated: bool = False
     """Whether a restore repeats the erasure, which then keeps `time_ms`."""
     history: HistoryKey | None = None
+    floor_version: Counter | None = None
+    """Of a repeated erasure, the original's `ClientRow.erasure_floor_version` if it is known."""
 
 
 class ErasedInputsRecord(_Record, frozen=True):
@@ -284,6 +286,17 @@ class ModelReadRecord(_Record, frozen=True):
     history: HistoryKey
     client_id: str
     version: Counter
+
+
+class RefusalRecord(_Record, frozen=True):
+    """From level 2, it sets `ClientRow.refused_upload`."""
+
+    federation: str
+    history: HistoryKey
+    client_id: str
+    credential_generation: Counter
+    sequence: int
+    digest: str
 
 
 class PartitionRecord(_Record, frozen=True):
@@ -606,6 +619,7 @@ Record: TypeAlias = (
     | RollbackLogRecord
     | CopiedModelsRecord
     | ModelReadRecord
+    | RefusalRecord
     | PartitionRecord
     | LevelRecord
     | ErasureRecord

@@ -43,6 +43,7 @@ from fedkin.ledger.records import (
     PhaseRecord,
     ProgressRecord,
     Record,
+    RefusalRecord,
     RenewalRecord,
     ResizeRecord,
     ResizeStepRecord,
@@ -176,6 +177,8 @@ class StateMachine:
                 return Outcome(replacement.apply_rollback_log(state, changes, record))
             case ModelReadRecord():
                 return Outcome(replacement.apply_model_read(state, changes, record))
+            case RefusalRecord():
+                return Outcome(replacement.apply_refusal(state, changes, record))
             case PartitionRecord():
                 return Outcome(replacement.apply_partitions(state, changes, record))
             case PhaseRecord():

@@ -34,14 +34,18 @@ class CredentialState(Struct, frozen=True, array_like=True):
     erased_time_ms: Counter
     partition: str = ""
     partition_time_ms: Counter = 0
+    erasure_floor_version: Counter | None = None
+    """Training from an earlier version precedes the last erasure. None if that is unknown."""
 
     def merge(self, other: "CredentialState") -> "CredentialState":
         """Return the later credential, with the later erasure and the later partition."""
         later = max(self, other, key=lambda state: (state.time_ms, state.generation))
         assigned = max(self, other, key=lambda state: state.partition_time_ms)
+        erased = max(self, other, key=lambda each: (each.erased_time_ms, each.erasure_floor_version or 0))
         return replace(
             later,
-            erased_time_ms=max(self.erased_time_ms, other.erased_time_ms),
+            erased_time_ms=erased.erased_time_ms,
+            erasure_floor_version=erased.erasure_floor_version,
             partition=assigned.partition,
             partition_time_ms=assigned.partition_time_ms,
         )
@@ -69,6 +73,7 @@ class CredentialFields:
         erased_time_ms: int
         partition: str
         partition_time_ms: int
+        erasure_floor_version: int | None
 
     def get_credential(self) -> CredentialState:
         return CredentialState(
@@ -78,6 +83,7 @@ class CredentialFields:
             self.erased_time_ms,
             self.partition,
             self.partition_time_ms,
+            self.erasure_floor_version,
         )
 
 
@@ -102,6 +108,8 @@ class ClientSummary(Struct, CredentialFields, frozen=True):
     """Whether it was rotated, revoked or erased during the present suspension."""
     partition: str = ""
     partition_time_ms: int = 0
+    erasure_floor_version: int | None = None
+    """See `CredentialState`."""
 
 
 class RestoreGap(Struct, frozen=True):

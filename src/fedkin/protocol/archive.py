@@ -74,6 +74,7 @@ class ArchivedCredential(Struct, frozen=True, array_like=True, gc=False):
     retired_token_prefixes: tuple[str, ...] = ()
     partition: str = ""
     partition_time_ms: int = 0
+    erasure_floor_version: int | None = None
 
     def has_had_token(self, token_hash: str) -> bool:
         return token_hash == self.token_hash or token_hash.startswith(self.retired_token_prefixes)

@@ -92,7 +92,8 @@ class ClusterReader:
         if status.rollback_version > state.rollback_version:
             changes["rollback_version"] = status.rollback_version
         if status.has_unread_rollback and state.base_version is None:
-            changes["base_version"] = 0  # Without its state, a caller may still hold a replaced model.
+            # Without its state, a caller may still hold a replaced model.
+            changes["base_version"] = max(0, status.rollback_version - 1)
         await self.directory.update(**changes)
         self.directory.confirm()
         self._is_reconciled = True

@@ -97,6 +97,7 @@ def read_clients(reader: sqlite3.Connection, federations: Mapping[int, Federatio
             table.write_bytes(client.index, 0, row)
             table.write_neighbors(client.index, upload_ids, weights)
             client.profile, client.partition = profile, client.stored_partition
+            client.partition_sequence = client.stored_partition_sequence
         table.recount_clients()
 
 

@@ -143,4 +143,5 @@ def _describe_credential(client: Client) -> ArchivedCredential:
         client.retired_token_prefixes,
         client.partition,
         client.partition_time_ms,
+        client.erasure_floor_version,
     )

@@ -13,6 +13,7 @@ from fedkin.ledger.records import (
 from fedkin.ledger.rules import lifecycle
 from fedkin.ledger.rules.round_kernel import find_inputs
 from fedkin.ledger.state import Client, Federation, LedgerState
+from fedkin.protocol.transfer import MAX_COUNTER
 
 
 def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -> Outcome:
@@ -31,15 +32,26 @@ def apply_erasure(state: LedgerState, changes: Changes, record: ErasureRecord) -
     client.credential_time_ms = client.erased_time_ms = record.time_ms if record.is_repeated else time_ms
     changes.mark_client_changed(federation, client, state.cluster.position)
     changes.federation_names.add(federation.name)
-    if not has_data:  # The time still matters: an older backup may have data of this client.
-        if record.history:  # Since release 0.4.0. A refused upload may have left fragments.
-            state.cluster.erasure_count += 1
-        return Outcome(Verdict.APPLIED)
-    _clear_client(state, changes, federation, client)
-
-    federation.lifecycle.erased_upload_ids += record.upload_ids
-    _mark_dependent_clients(state, changes, federation, record.upload_ids)
+    if has_data:  # Otherwise the time still matters: an older backup may have data of this client.
+        _clear_client(state, changes, federation, client)
+        federation.lifecycle.erased_upload_ids += record.upload_ids
+        _mark_dependent_clients(state, changes, federation, record.upload_ids)
+    elif record.history:  # Since release 0.4.0. A refused upload may have left fragments.
+        state.cluster.erasure_count += 1
+    if state.cluster.level >= 2:
+        _refuse_erased_training(client, record.floor_version, has_data)
     return Outcome(Verdict.APPLIED)
+
+
+def _refuse_erased_training(client: Client, floor: int | None, had_data: bool) -> None:
+    """A repeated erasure spares the training after the original one, if that follows the restored state."""
+    mark = client.restore_mark
+    if floor is None or floor > MAX_COUNTER // 2 or (mark and floor < mark.version + had_data):
+        floor = client.version
+    elif floor > client.version:  # The clock of the restore was behind.
+        client.erasure_base_version, client.base_version = client.first_unerased_version, floor
+    client.erasure_floor_version, client.refused_upload = floor, None
+    client.has_unread_rollback |= floor > 0
 
 
 def has_erasable_data(state: LedgerState, client: Client) -> bool:
@@ -55,17 +67,25 @@ def complete_erasures(state: LedgerState, changes: Changes, federation: Federati
     if state.cluster.level < 2 or not lifecycle.accepts_changes(federation):
         return
     for client in federation.clients_by_index:
-        if (
-            client.erased_time_ms
-            and client.has_copied_model
-            and client.highest_sequence == client.erased_sequence
-            and not any(
-                each.kind == "like" and each.time_ms > client.erased_time_ms for each in client.replacements
-            )
-        ):
-            _clear_client(state, changes, federation, client)
+        if client.erased_time_ms and client.erasure_floor_version is None:
+            if is_erasure_incomplete(client):
+                _clear_client(state, changes, federation, client)
+            client.erasure_floor_version = client.first_unerased_version
             changes.mark_client_changed(federation, client, state.cluster.position)
             changes.federation_names.add(federation.name)
+
+
+def is_erasure_incomplete(client: Client) -> bool:
+    """Whether an erasure at level 1 has left a copied model. For a readmitted client, only times tell."""
+    has_later_copy = client.credential_time_ms != client.erased_time_ms and any(
+        each.kind == "like" and each.time_ms > client.erased_time_ms for each in client.replacements
+    )
+    return (
+        bool(client.erased_time_ms and client.erasure_floor_version is None)
+        and client.has_copied_model
+        and client.highest_sequence == client.erased_sequence
+        and not has_later_copy
+    )
 
 
 def _clear_client(state: LedgerState, changes: Changes, federation: Federation, client: Client) -> None:
@@ -75,7 +95,7 @@ def _clear_client(state: LedgerState, changes: Changes, federation: Federation, 
     else:
         client.erasure_base_version = client.base_version
     client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
-    client.replacements, client.replaced_upload_id = (), 0
+    client.replacements, client.replaced_upload_id, client.initial_versions = (), 0, ()
     record_erasure(state, changes, federation, client)
 
 

@@ -184,7 +184,7 @@ def apply_rows(state: LedgerState, changes: Changes, record: ImportRowsRecord) -
         elif row.changed_round_id <= (client := federation.clients_by_index[row.index]).changed_round_id:
             continue
         erased_sequence, first_version = client.erased_sequence, client.first_unerased_version
-        client.set_row(row)
+        client.set_row(row if state.cluster.level >= 2 else row.remove_level_2_fields())
         changes.clients[federation.name, client.index] = client
         lifecycle.credential_time_ms = max(lifecycle.credential_time_ms, client.credential_time_ms)
         progress.is_complete = False

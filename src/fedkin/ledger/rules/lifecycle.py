@@ -254,6 +254,8 @@ def raise_counters(
             client.restore_mark = RestoreMark(sequence, version, floor, is_enrolled_later=is_enrolled_later)
         if state.cluster.level >= 2:  # `base_version` may stand for it, and rises below.
             client.erasure_base_version = client.first_unerased_version
+            if version == client.base_version:
+                client.retire_base_version()
         changes.clients[table.federation, client.index] = client
     versions = np.maximum(floor, versions + 1)
     rows["base_version"][~has_model] = versions[~has_model]

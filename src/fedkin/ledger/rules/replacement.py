@@ -19,6 +19,7 @@ from fedkin.ledger.records import (
     FenceRecord,
     ModelReadRecord,
     PartitionRecord,
+    RefusalRecord,
     RollbackLogRecord,
 )
 from fedkin.ledger.replacement_types import FENCED_VERSION, CopiedModel, RollbackJob
@@ -150,6 +151,19 @@ def apply_model_read(state: LedgerState, changes: Changes, record: ModelReadReco
     return Verdict.APPLIED
 
 
+def apply_refusal(state: LedgerState, changes: Changes, record: RefusalRecord) -> Verdict:
+    federation = state.federations.get(record.federation)
+    if not federation or not (client := federation.clients.get(record.client_id)):
+        return Verdict.UNKNOWN_TARGET
+    if state.cluster.level < 2 or not lifecycle.accepts_changes(federation):
+        return Verdict.NOT_ACTIVE
+    if record.credential_generation != client.credential_generation:
+        return Verdict.CREDENTIAL_CHANGED
+    client.refused_upload = record.sequence, record.digest
+    changes.mark_client_changed(federation, client, state.cluster.position)
+    return Verdict.APPLIED
+
+
 def apply_partitions(state: LedgerState, changes: Changes, record: PartitionRecord) -> Verdict:
     if not (federation := state.federations.get(record.federation)):
         return Verdict.UNKNOWN_TARGET
@@ -165,6 +179,8 @@ def apply_partitions(state: LedgerState, changes: Changes, record: PartitionReco
     time_ms = federation.advance_credential_time(record.time_ms or 1)
     for change in record.changes:
         client = federation.clients[change.client_id]
+        if state.cluster.level >= 2 and client.partition != change.partition:
+            client.partition_sequence = client.highest_sequence
         client.partition, client.partition_time_ms = change.partition, change.logged_time_ms or time_ms
         federation.lifecycle.credential_time_ms = max(
             federation.lifecycle.credential_time_ms, change.logged_time_ms
@@ -275,6 +291,8 @@ def _set_model(
     if (latest := client.upload) and latest.sequence == client.highest_sequence:
         client.replaced_upload_id = latest.upload_id
     if not model:
+        if state.cluster.level >= 2:
+            client.retire_base_version()
         client.erasure_base_version = client.first_unerased_version
         client.base_version = copy.expected_version + 1
     profile = (copy.profile or client.profile) if upload else b""

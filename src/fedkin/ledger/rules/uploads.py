@@ -3,6 +3,7 @@
 import struct
 
 from fedkin.attention.profiles import PROFILE_SIZE, upgrade_profile
+from fedkin.attention.table import WRITE_LOCK
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.packing import pack_digest
 from fedkin.ledger.placement.keys import FOUNDING_LAYOUT_TAG
@@ -41,7 +42,11 @@ def apply_model(state: LedgerState, changes: Changes, record: ModelRecord) -> Ou
     if not lifecycle.accepts_changes(federation) or client.is_fenced:
         return Outcome(Verdict.NOT_ACTIVE)
     options = RoundOptions(False, 0, 0, has_upload=False, time_ms=record.time_ms)
-    return _apply_row(state, changes, client, record, options, FORMAT_VERSION)
+    with WRITE_LOCK:
+        outcome = _apply_row(state, changes, client, record, options, FORMAT_VERSION)
+        if upload.sequence <= client.partition_sequence:  # The kernel includes each profile that it stores.
+            client.update_inclusion()
+    return outcome
 
 
 def check_fragments(state: LedgerState, record: UploadRecord) -> Verdict | None:

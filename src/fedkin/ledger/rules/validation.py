@@ -174,7 +174,10 @@ def _check_client_fields(federation: str, client: ClientRow) -> None:
         min_base_version=client.min_base_version,
         replaced_upload_id=client.replaced_upload_id,
         partition_time_ms=client.partition_time_ms,
+        erasure_floor_version=client.erasure_floor_version or 0,
     )
+    if (client.erasure_floor_version or 0) > client.version:
+        raise ValueError(f"erasure_floor_version is {client.erasure_floor_version}, above the version")
     if client.min_base_version > client.version:
         raise ValueError(f"min_base_version is {client.min_base_version}, above the version")
     if client.partition:

@@ -123,4 +123,5 @@ def _erase_row(row: ClientRow) -> None:
     row.erased_sequence, row.base_version = max(row.highest_sequence, 1), row.version + 1
     row.used_sequences, row.erasure_base_version = (1, row.erased_sequence + 1), 0
     row.upload, row.model, row.profile, row.has_erased_input = None, None, b"", False
-    row.replacements, row.replaced_upload_id = (), 0
+    row.replacements, row.replaced_upload_id, row.initial_versions = (), 0, ()
+    row.erasure_floor_version = row.refused_upload = None

@@ -416,4 +416,5 @@ def _summarize_client(federation: Federation, client: Client, is_overriding: boo
         is_overriding,
         client.partition,
         client.partition_time_ms,
+        client.erasure_floor_version,
     )

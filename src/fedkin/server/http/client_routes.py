@@ -12,7 +12,6 @@ from fedkin.protocol.differences import BASE_HEADER, CONTENT_CODING, Base
 from fedkin.protocol.errors import (
     FedkinError,
     InvalidRequestError,
-    InvalidUploadError,
     ModelPendingError,
     ModelReplacedError,
     NotFoundError,
@@ -35,7 +34,7 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.operations.models import ModelReply, create_initial_model
 from fedkin.server.state.authentication import Caller, get_client
-from fedkin.server.state.base_versions import check_base_version, is_refusal_repeated
+from fedkin.server.state.base_versions import check_base_version, check_earlier_refusal, record_refusal
 from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S, UPLOAD_TIMEOUT_S
 
 CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
@@ -99,14 +98,17 @@ class ClientRoutes:
         floor = min_version if "fedkin-min-version" in request.headers else MAX_COUNTER
         try:
             caller = await check_base_version(self._node.context, caller, sequence, base_version, floor)
-        except ModelReplacedError as error:
-            may_be_pending = not has_base and return_value == "receipt"
-            if may_be_pending and is_refusal_repeated(self._node.context, caller, sequence):
-                raise InvalidUploadError(str(error)) from error
+        except ModelReplacedError:
+            if not has_base and self._node.context.state.cluster.level >= 2:
+                body = await self._receive_body(request, sequence, await self._load_base(request))
+                check_earlier_refusal(self._node.context, caller, sequence, body, return_value == "model")
+                await record_refusal(self._node.context, caller, sequence, body)
             raise
         with self._charge_quota(caller, sequence):
             base = await self._load_base(request)
             body = await self._receive_body(request, sequence, base)
+            if not has_base:
+                check_earlier_refusal(self._node.context, caller, sequence, body, return_value == "model")
             start_time = time.monotonic()
             if return_value == "receipt":
                 response = self._create_receipt_response(

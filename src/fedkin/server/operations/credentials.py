@@ -14,7 +14,7 @@ from fedkin.ledger.records import (
     HistoryKey,
     Record,
 )
-from fedkin.ledger.rules.erasure import find_current_inputs
+from fedkin.ledger.rules.erasure import find_current_inputs, is_erasure_incomplete
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.admin import CredentialState, CredentialsUpdate
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
@@ -63,6 +63,11 @@ class CredentialService:
                 raise create_repetition_error(
                     f"client {client_id!r} has had this token before", "expected_generations"
                 )
+            if client and not client.token_hash and is_erasure_incomplete(client):
+                raise ConflictError(
+                    f"client {client_id!r} is not readmitted, because it still has the copied model from "
+                    "before its erasure: first run 'fedkin cluster finalize'"
+                )
             time_ms = _EARLIEST_TIME_MS if is_suspended and not update.replace else None
             changes.append(CredentialChange(client_id, generation, token_hash, time_ms))
         new_count = sum(client_id not in federation.clients for client_id in update.token_hashes)
@@ -84,7 +89,7 @@ class CredentialService:
         if client and client.has_copied_model and self._context.state.cluster.level < 2:
             raise ConflictError(
                 f"client {client_id!r} is revoked, but its copied model stays until 'fedkin cluster "
-                "finalize', which completes this erasure. Do not readmit it before"
+                "finalize', which completes this erasure"
             )
         return dependent_ids
 
@@ -174,7 +179,7 @@ class CredentialService:
                 changes = [change for change, _ in group]
                 if time_ms:
                     for change in changes:
-                        await self._repeat_erasure(federation, history, change, time_ms)
+                        await self._repeat_erasure(federation, history, change, states[change.client_id])
                 else:
                     await self._commit_credentials(federation, history, changes)
             if partitions := plan_repetition(federation, states):
@@ -207,7 +212,7 @@ class CredentialService:
             await self._admin.commit_record(_create_credential_record(federation, history, changes), *others)
 
     async def _repeat_erasure(
-        self, federation: Federation, history: HistoryKey, change: CredentialChange, time_ms: int
+        self, federation: Federation, history: HistoryKey, change: CredentialChange, state: CredentialState
     ) -> None:
         """One entry erases the client and sets its later credential, so no interruption separates them."""
         records: list[Record] = []
@@ -218,7 +223,16 @@ class CredentialService:
             records.append(_create_credential_record(federation, history, [replace(change, token_hash=None)]))
             generation = 1
         records += [
-            ErasureRecord(federation.name, change.client_id, generation, upload_ids, time_ms, True, history),
+            ErasureRecord(
+                federation.name,
+                change.client_id,
+                generation,
+                upload_ids,
+                state.erased_time_ms,
+                True,
+                history,
+                state.erasure_floor_version,
+            ),
             _create_credential_record(
                 federation, history, [replace(change, expected_generation=generation + 1)]
             ),

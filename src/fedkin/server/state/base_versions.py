@@ -4,24 +4,23 @@ A client that states no base version is taken to have the last model that it has
 version floor that it states.
 """
 
-import functools
-import itertools
 import time
-from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.records import ModelReadRecord
+from fedkin.ledger.records import ModelReadRecord, RefusalRecord
 from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client, Federation
 from fedkin.protocol.errors import (
+    InvalidUploadError,
     ModelReplacedError,
     OutcomeUnknownError,
     OverloadedError,
     UnavailableError,
     UploadRefusedError,
 )
+from fedkin.protocol.schema import Buffer, compute_digest, view_bytes
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 
@@ -34,14 +33,10 @@ async def check_base_version(
 ) -> Caller:
     """Return `caller` with the base version for the upload's record. A retry of a saved upload passes."""
     runtime, client = get_client(context, caller)
-    # Version 0 holds nothing of the client. A readmission has a new token, so this node knows the erasure.
-    trained_version = min_version if stated_version is None else stated_version
-    is_erased = trained_version and client.is_version_erased(trained_version)
-    if is_erased and not contains_sequence(client.used_sequences, sequence):
-        raise _create_refusal(client, sequence, "an erasure")
-    if not client.min_base_version and not stated_version:
+    # A readmission has a new token, so this node knows the erasure.
+    if not (client.min_base_version or stated_version or client.erasure_floor):
         return caller
-    if _get_base_version(client, stated_version, min_version) < client.min_base_version:
+    if client.is_fenced or _is_replaced(client, stated_version, min_version):
         started_at = time.monotonic()
         try:  # This node may lack the client's read, or the end of its fence.
             await context.ledger.wait_until_current()
@@ -52,8 +47,8 @@ async def check_base_version(
         runtime, client = get_client(context, caller)
     base_version = _get_base_version(client, stated_version, min_version)
     if not contains_sequence(client.used_sequences, sequence):
-        if base_version < client.min_base_version and not client.is_fenced:
-            raise _create_refusal(client, sequence, "a rollback")
+        if _is_replaced(client, stated_version, min_version) and not client.is_fenced:
+            raise _create_refusal(client, sequence)
         if client.is_fenced or _is_held(runtime.federation, client, context.state.cluster.clock_s):
             raise OverloadedError(f"federation {caller.federation!r} is being rolled back")
     return replace(caller, base_version=base_version)
@@ -74,32 +69,60 @@ async def record_model_read(context: NodeContext, caller: Caller, client: Client
         raise UnavailableError(outcome.verdict.value)
 
 
-def is_refusal_repeated(context: NodeContext, caller: Caller, sequence: int) -> bool:
-    """Call it for each `ModelReplacedError` of a request for a receipt that has no base version.
-
-    A client that does not know that error repeats its pending upload before every read. Every client drops
-    an upload after an `InvalidUploadError`.
-    """
+async def record_refusal(context: NodeContext, caller: Caller, sequence: int, body: Buffer) -> None:
+    """Call it for a replaced upload without a base version, which the next read would otherwise admit."""
     runtime, client = get_client(context, caller)
-    return bool(next(_get_refusal_counter((runtime.federation.federation_id, client.index, sequence))))
+    history, generation = runtime.federation.lifecycle.history_key, client.credential_generation
+    digest = compute_digest(view_bytes(body))
+    try:
+        outcome = await context.ledger.commit(
+            RefusalRecord(caller.federation, history, client.client_id, generation, sequence, digest)
+        )
+    except (OutcomeUnknownError, UnavailableError) as error:
+        raise UploadRefusedError(str(error)) from error
+    if outcome.verdict is not Verdict.APPLIED:
+        raise UploadRefusedError(outcome.verdict.value)
 
 
-def _create_refusal(client: Client, sequence: int, cause: str) -> ModelReplacedError:
+def check_earlier_refusal(
+    context: NodeContext, caller: Caller, sequence: int, body: Buffer, returns_model: bool
+) -> None:
+    """Raise if `record_refusal` has recorded this upload.
+
+    A client that does not know `ModelReplacedError` asks for the receipt of its pending upload before every
+    read. Every client drops an upload after an `InvalidUploadError`.
+    """
+    client = get_client(context, caller)[1]
+    if (
+        (refused := client.refused_upload)
+        and refused[0] == sequence
+        and not contains_sequence(client.used_sequences, sequence)
+        and refused[1] == compute_digest(view_bytes(body))
+    ):
+        error = _create_refusal(client, sequence)
+        raise error if returns_model else InvalidUploadError(str(error))
+
+
+def _create_refusal(client: Client, sequence: int) -> ModelReplacedError:
+    cause = "an erasure" if client.first_valid_version == client.erasure_floor else "a rollback"
     return ModelReplacedError(
         f"{cause} has replaced the models of client {client.client_id!r} before version "
         f"{client.first_valid_version}, so upload {sequence} is refused: train from the current model"
     )
 
 
-@functools.lru_cache(maxsize=2**16)
-def _get_refusal_counter(upload_key: tuple[int, int, int]) -> Iterator[int]:
-    return itertools.count()
+def _is_replaced(client: Client, stated_version: int | None, min_version: int) -> bool:
+    """Version 0 holds nothing of the client, so an erasure does not replace it."""
+    is_version_0 = stated_version == 0 or client.erasure_floor <= 1
+    floor = client.min_base_version if is_version_0 else client.first_valid_version
+    return _get_base_version(client, stated_version, min_version) < floor
 
 
 def _get_base_version(client: Client, stated_version: int | None, min_version: int) -> int:
     if stated_version is not None:
         return stated_version
-    return 0 if client.has_unread_rollback or client.is_fenced else min(client.min_base_version, min_version)
+    is_unread = client.has_unread_rollback or client.is_fenced
+    return 0 if is_unread else min(client.first_valid_version, min_version)
 
 
 def _is_held(federation: Federation, client: Client, clock_s: float) -> bool:

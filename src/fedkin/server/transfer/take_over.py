@@ -370,6 +370,7 @@ def convert_credential(credential: ArchivedCredential, client: Client | None) ->
         erased_time_ms,
         credential.partition,
         credential.partition_time_ms,
+        credential.erasure_floor_version,
     )
 
 
