@@ -11,10 +11,10 @@
 **Rejected.** Rewriting only the damaged row: its key or the index may be what is damaged.
 
 **A regression.** The first scrub asked for the rewrite after any damage. An independent tester (a model) zeroed a sector on a single node: the rewrite met that page, and ended the only process
-that could still write a backup. A rewrite now begins only if `quick_check` passes. The same tester found that the row of `client_generation` stayed damaged: SQLite skips an UPDATE that its
+that could still write a backup. The rewrite then began only if `quick_check` passed, until [it covered pages](unparsable-ledger-page.md). The same tester found that the row of `client_generation` stayed damaged: SQLite skips an UPDATE that its
 cached page already has. My test had changed that row through SQLite, which empties the cache. It is now deleted and inserted.
 
-**Limits.** For a page that SQLite cannot parse, the scrub only warns, since a read error on all nodes looks the same. A write or an export that meets it still stops the node, which then keeps its file unless the others serve. Damage that no scrub has reached before a restart needs a peer.
+**Limits.** Damage that no scrub has reached before a restart needs a peer.
 
 **Cost.** The repair is one transaction of the state's size. The scrub's reads were not measured.
 

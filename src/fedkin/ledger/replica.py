@@ -14,6 +14,7 @@ from fedkin.ledger.database.checkpoints import Checkpoint, begin_checkpoint, mar
 from fedkin.ledger.database.clients import ClientCopies, copy_clients
 from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
+    RewritePendingError,
     SuspectedDamageError,
     get_marker_path,
     get_suspicion_path,
@@ -35,6 +36,8 @@ _CLIENTS_PER_STEP = 512
 _MAX_COPY_PASS_COUNT = 4
 _REPAIR_POLL_INTERVAL_S = 1.0
 _OPEN_ATTEMPT_COUNT = 3
+_CHECKPOINT_ATTEMPT_COUNT = 2
+"""One that meets damage is repeated as a complete one."""
 
 _logger = structlog.get_logger()
 
@@ -81,6 +84,12 @@ class Replica:
 
     async def write_checkpoint(self) -> bool:
         """Sync the state to disk. Return False if the disk is full; the changes then stay in memory."""
+        for _ in range(_CHECKPOINT_ATTEMPT_COUNT):
+            with suppress(RewritePendingError):
+                return await self._attempt_checkpoint()
+        return False
+
+    async def _attempt_checkpoint(self) -> bool:
         if self.database.damage:
             raise self.database.damage
         async with self._lock_checkpoints():

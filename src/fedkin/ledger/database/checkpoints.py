@@ -13,7 +13,6 @@ from fedkin.ledger.database.clients import (
     copy_clients,
     read_clients,
     write_clients,
-    write_generation,
 )
 from fedkin.ledger.database.damage import (
     InvalidRowError,
@@ -22,7 +21,6 @@ from fedkin.ledger.database.damage import (
 )
 from fedkin.ledger.database.tables import (
     ROWS_PER_STATEMENT,
-    STATE_TABLES,
     ClusterRow,
     FederationRow,
     write_format_version,
@@ -104,10 +102,6 @@ def begin_checkpoint(
 def write_checkpoint(writer: sqlite3.Connection, checkpoint: Checkpoint) -> None:
     """The caller begins the transaction."""
     write_format_version(writer, "main", checkpoint.level)
-    if checkpoint.is_complete:
-        for table in STATE_TABLES:  # Without a condition, SQLite looks up no key in a damaged index.
-            writer.execute(f"DELETE FROM {table}")
-        write_generation(writer, 0)
     stored_names = set(_read_names(writer))
     for name in stored_names.intersection(checkpoint.imported_names + checkpoint.deleted_federations):
         writer.execute("DELETE FROM federations WHERE name = ?", (name,))

@@ -42,6 +42,10 @@ class SuspectedDamageError(DamagedDatabaseError):
     """SQLite reports a damaged page. It does so after a failed read too, so the file may be intact."""
 
 
+class RewritePendingError(DamagedDatabaseError):
+    """The next checkpoint rewrites the file from memory."""
+
+
 def encode_row(value: object) -> bytes:
     data = msgspec.msgpack.encode(value)
     return zlib.crc32(data).to_bytes(_CHECKSUM_BYTES) + data
@@ -83,8 +87,10 @@ def decode_row(table: str, row: object, row_type: type[RowT]) -> RowT:
     return msgspec.msgpack.decode(verify_row(table, row), type=row_type)
 
 
-def is_damage(error: sqlite3.DatabaseError) -> bool:
+def is_damage(error: sqlite3.DatabaseError | UnicodeDecodeError) -> bool:
     """Other errors, such as a full disk or an SQLite that is too old, can occur on all nodes at once."""
+    if isinstance(error, UnicodeDecodeError):  # SQLite's message quotes the text of a damaged schema.
+        return True
     code = getattr(error, "sqlite_errorcode", 0)
     return isinstance(error, InvalidRowError) or code & 0xFF in _DAMAGE_CODES or code in _READ_ERROR_CODES
 

@@ -16,6 +16,7 @@ from fedkin.ledger.database.damage import (
     DamagedDatabaseError,
     InvalidPageError,
     InvalidRowError,
+    RewritePendingError,
     SuspectedDamageError,
     get_history_directory,
     get_marker_path,
@@ -81,7 +82,13 @@ class Database:
         self.damage: DamagedDatabaseError | None = None
         """Set once damage is found, if the node has peers to recover from."""
         self.has_damaged_rows = False
-        """Whether the next checkpoint must rewrite the whole state from memory."""
+        """Whether the next checkpoint must rewrite the whole file from memory."""
+        self.is_unreadable = False
+        """Whether the last scrub has met a read error, at which a rewrite would fail too."""
+        self._gap: HistoryGap | None = None
+        self._copy_path = path.with_name(f"{path.name}-copy")
+        self._copy_lock = threading.Lock()
+        self._copy_path.unlink(missing_ok=True)
         with self._detect_damage():
             if get_marker_path(path).exists():
                 raise InvalidRowError("the node found this before its last stop")
@@ -147,8 +154,9 @@ class Database:
         with self._detect_damage(), closing(self._open_connection()) as reader:
             reader.execute("BEGIN")
             state = checkpoints.read_state(reader, self._path, self._node_count, self._slice_by_node)
+            self._gap = read_gap(reader)
             try:
-                self._store.load_policies(describe_state(state), has_gap=read_gap(reader) is not None)
+                self._store.load_policies(describe_state(state), has_gap=self._gap is not None)
             except ValueError as error:
                 raise InvalidRowError(str(error)) from error
             with self._write_lock:
@@ -156,15 +164,16 @@ class Database:
             return state
 
     def write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Raises `RewritePendingError` if the file is damaged, after which a complete checkpoint is due."""
         try:
-            with self._detect_damage(), self._write_lock:
-                with (
-                    self._store.append_update(checkpoint.history) as edit,
-                    self._write_transaction() as writer,
-                ):
-                    checkpoints.write_checkpoint(writer, checkpoint)
-                    write_manifest_edit(writer, edit)
-                self.has_damaged_rows &= not checkpoint.is_complete
+            with self._repair_damage(), self._write_lock:
+                with self._store.append_update(checkpoint.history) as edit:
+                    if checkpoint.is_complete:
+                        self._rewrite_file(checkpoint, edit)
+                    else:
+                        with self._write_transaction() as writer:
+                            checkpoints.write_checkpoint(writer, checkpoint)
+                            write_manifest_edit(writer, edit)
                 federation_ids = set(checkpoint.history.federation_ids.values())
                 self._has_obsolete_rows |= not federation_ids.issuperset(self._federation_ids or ())
                 self._federation_ids = federation_ids
@@ -198,13 +207,18 @@ class Database:
     def iterate_state_checks(self) -> Iterator[int]:
         """Verify the stored state in steps, and yield the bytes of each. It may set `has_damaged_rows`.
 
-        Raises `sqlite3.DatabaseError` for a page. That may be a passing read error, which must stop no node.
+        Raises `sqlite3.DatabaseError` for a read error, which may be passing and must stop no node.
         """
         try:
             with closing(self._open_connection()) as reader:
                 yield from scrub.iterate_checks(reader)
-        except InvalidRowError as error:
+                if (size_bytes := self._path.stat().st_size) <= MAX_ROUTINE_CHECK_BYTES:  # As a start does.
+                    integrity.verify_pages(reader)
+                    yield size_bytes
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            self.is_unreadable |= is_damage(error)
             self._request_rewrite(error)
+        self.is_unreadable = False
 
     def report_unreadable_file(self, cause: str) -> None:
         """Raise `SuspectedDamageError`, after which the next start replaces the ledger if the peers serve."""
@@ -259,7 +273,7 @@ class Database:
 
     def _delete_obsolete_rows(self) -> bool:
         """Delete some rows of deleted federations and replaced states. Return whether to call it again."""
-        with self._detect_damage(), self._import_lock, self._write_lock:
+        with suppress(RewritePendingError), self._repair_damage(), self._import_lock, self._write_lock:
             if not self._has_obsolete_rows:
                 return False
             if self._federation_ids is None:
@@ -268,6 +282,33 @@ class Database:
                 has_more_rows = clients.delete_obsolete_rows(writer, self._federation_ids)
             self._has_obsolete_rows = has_more_rows
             return has_more_rows
+        return False
+
+    def _rewrite_file(self, checkpoint: Checkpoint, edit: ManifestEdit) -> None:
+        """SQLite's backup replaces all pages in one transaction, and parses none. Needs `_write_lock`."""
+        with self._open_copy() as copy:
+            copy.executescript(f"BEGIN; {SCHEMA}")
+            checkpoints.write_checkpoint(copy, checkpoint)
+            pieces = [each.info for each in self._store.view.list_pieces()]
+            write_manifest_edit(copy, edit._replace(added=pieces))
+            write_gap(copy, self._gap)
+            copy.commit()
+            copy.backup(self._writer)
+        self.has_damaged_rows = False
+
+    @contextmanager
+    def _open_copy(self) -> Iterator[sqlite3.Connection]:
+        """Yield an empty temporary database. It can be too large for memory."""
+        with self._copy_lock:
+            try:
+                with closing(sqlite3.connect(self._copy_path, isolation_level=None)) as copy:
+                    copy.executescript(
+                        f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF;"
+                        "PRAGMA synchronous = OFF; PRAGMA secure_delete = ON;"
+                    )
+                    yield copy
+            finally:
+                self._copy_path.unlink(missing_ok=True)
 
     def _stage_clients(self, path: Path) -> int:
         """Copy the clients of a snapshot in small transactions, and return their generation."""
@@ -285,13 +326,14 @@ class Database:
         return generation
 
     def _commit_manifest(self, edit: ManifestEdit) -> None:
-        with self._detect_damage(), self._write_transaction() as writer:
+        with self._repair_damage(), self._write_transaction() as writer:
             write_manifest_edit(writer, edit)
 
     def _commit_end_of_gap(self, edit: ManifestEdit) -> None:
         with self._detect_damage(), self._write_transaction() as writer:
             write_manifest_edit(writer, edit)
             write_gap(writer, None)
+        self._gap = None
 
     def _checkpoint_wal(self, mode: str) -> None:
         """Let the next transaction reuse the write-ahead log. That can fail for lack of space."""
@@ -316,7 +358,7 @@ class Database:
     @contextmanager
     def _open_export(self, path: Path) -> Iterator[sqlite3.Connection]:
         """Yield a connection in a transaction, with the new file `path` attached as `snapshot`."""
-        with self._detect_damage(), self._repair_rows(), closing(self._open_connection()) as connection:
+        with self._repair_damage(), closing(self._open_connection()) as connection:
             connection.execute("ATTACH ? AS snapshot", (str(path),))
             connection.executescript("PRAGMA snapshot.journal_mode = OFF; PRAGMA snapshot.synchronous = OFF;")
             with connection:
@@ -334,19 +376,24 @@ class Database:
             self._writer.execute("DETACH snapshot")
 
     @contextmanager
-    def _repair_rows(self) -> Iterator[None]:
-        """The state in memory is intact, and may be the last such copy, so the node must keep running."""
-        try:
-            yield
-        except InvalidRowError as error:
-            self._request_rewrite(error)
-            raise DamagedDatabaseError(f"{self._path} is damaged ({error}), and is being repaired") from error
+    def _repair_damage(self) -> Iterator[None]:
+        """The state in memory may be the last intact copy, so only a read error stops the node."""
+        with self._detect_damage():
+            try:
+                yield
+            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+                self._request_rewrite(error)
+                raise RewritePendingError(
+                    f"{self._path} is damaged ({error}), and is being repaired"
+                ) from error
 
-    def _request_rewrite(self, error: Exception) -> None:
-        """Raises `sqlite3.DatabaseError` for a damaged page, at which the rewrite would stop the node."""
+    def _request_rewrite(self, error: sqlite3.DatabaseError | UnicodeDecodeError) -> None:
+        """Raises `sqlite3.DatabaseError` if `error` is no damage, or if a page cannot be read."""
+        if not is_damage(error):
+            raise error
+        with closing(self._open_connection()) as reader, self._open_copy() as copy:
+            reader.backup(copy)
         if not self.has_damaged_rows:
-            with closing(self._open_connection()) as reader:
-                integrity.verify_pages(reader, should_compare_indexes=False)
             _logger.error("ledger_rows_damaged", cause=str(error), hint="the next checkpoint rewrites them")
             self.has_damaged_rows = True
 
@@ -355,8 +402,7 @@ class Database:
         try:
             yield
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-            # Python decodes SQLite's message, which quotes the text of a damaged schema.
-            if isinstance(error, sqlite3.DatabaseError) and not is_damage(error):
+            if not is_damage(error):
                 raise
             is_certain = isinstance(error, InvalidRowError | UnicodeDecodeError) and not isinstance(
                 error, InvalidPageError

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from fedkin.ledger.database import clients
 from fedkin.ledger.database.damage import InvalidRowError, decode_row, select_rows, verify_row
+from fedkin.ledger.database.history import read_gap, read_manifest
 from fedkin.ledger.database.tables import ROWS_PER_STATEMENT, ClusterRow, FederationRow
 from fedkin.ledger.state import Lifecycle, compute_federation_id
 
@@ -19,6 +20,8 @@ _CLIENT_QUERY = """
 
 def iterate_checks(connection: sqlite3.Connection) -> Iterator[int]:
     """Yield the bytes that each step has read. Raises `sqlite3.DatabaseError`."""
+    read_manifest(connection)
+    read_gap(connection)
     for name in _read_client_counts(connection):
         yield _check_definition(connection, name)
         start = 0
