@@ -31,7 +31,7 @@ _REMOVAL_FILE_NAME = "removed.1"
 _DATA_PREFIXES = ("ledger", "segments", "fragments")
 _ERASED_NAME = re.compile(
     r"etcd(-\d+)?|ledger(\.sqlite(-\w+)*|-history)|segments|fragments|snapshots|damaged"
-    r"|(trim-bound|scrub-(position|end)|purged-(count|segments))\.\d+|upload-quota\.json"
+    r"|(trim-bound|retired-leases|scrub-(position|end)|purged-(count|segments))\.\d+|upload-quota\.json"
 )
 
 

@@ -5,12 +5,20 @@ The ledger keeps one lease for each node index, and calls reach only the acting 
 
 import time
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.state import ClusterState
+from fedkin.protocol.files import write_atomically
+
+MAX_CLOCK_RATE_RATIO = 1.01
+"""Of two nodes' monotonic clocks. NTP slews each by at most 0.05%."""
+LEASE_FILE_NAME = "retired-leases.1"
+"""The leases that had not ended when it was written, in MessagePack. The 1 is the format version."""
 
 
 class RetiredLease(msgspec.Struct):
@@ -21,6 +29,8 @@ class RetiredLease(msgspec.Struct):
     """At which another machine took over. A machine that has applied it serves nothing."""
     end_time_s: float
     """Monotonic. In a message, it is relative to the time of sending."""
+    duration_s: float = 0.0
+    """The most that can remain. A start cannot tell how long the node was down, so it assumes that."""
 
 
 class MachineStop(msgspec.Struct, frozen=True):
@@ -32,8 +42,13 @@ class MachineStop(msgspec.Struct, frozen=True):
 
 
 class RetiredLeases:
-    def __init__(self) -> None:
+    def __init__(self, data_path: Path) -> None:
+        self._path = data_path / LEASE_FILE_NAME
         self._leases: list[RetiredLease] = []
+        with suppress(OSError, msgspec.DecodeError):  # The peers have them too.
+            saved = msgspec.msgpack.decode(self._path.read_bytes(), type=list[RetiredLease])
+            self._leases = [replace(each, end_time_s=time.monotonic() + each.duration_s) for each in saved]
+        self._saved_keys = self._list_keys()
         self._first_generations: dict[int, int] = {}
         """Of the machine that has acted last as each node."""
         self._reset_position = 0
@@ -48,8 +63,22 @@ class RetiredLeases:
             previous, node = self._first_generations.get(index, -1), cluster.nodes[index]
             self._first_generations[index] = first_generation
             if first_generation != previous and node.max_stale_read_s:
-                lease = RetiredLease(index, previous, node.incarnation, cluster.position, end_times_s[index])
-                self._leases.append(lease)
+                times_s = end_times_s[index], node.max_stale_read_s * MAX_CLOCK_RATE_RATIO
+                self._leases.append(
+                    RetiredLease(index, previous, node.incarnation, cluster.position, *times_s)
+                )
+        self.save_leases()
+
+    def save_leases(self) -> None:
+        """It blocks after a change, so that no checkpoint has a take-over before the file has its lease."""
+        self._remove_ended_leases()
+        if (keys := self._list_keys()) != self._saved_keys:
+            self._saved_keys = keys
+            with suppress(OSError):
+                if keys:
+                    write_atomically(self._path, msgspec.msgpack.encode(self._leases))
+                else:
+                    self._path.unlink()
 
     def handle_report(self, node_index: int, incarnation: int, end_time_s: float) -> None:
         """A superseded machine's reports commit until its successor registers."""
@@ -78,12 +107,7 @@ class RetiredLeases:
 
     def list_end_times_s(self) -> list[tuple[int, float]]:
         """Return the node index and the end of each lease that has not ended."""
-        self._leases = [
-            each
-            for each in self._leases
-            if each.end_time_s > time.monotonic()
-            and self._stop_positions.get((each.node_index, each.first_generation), 0) < each.position
-        ]
+        self._remove_ended_leases()
         return [(lease.node_index, lease.end_time_s) for lease in self._leases]
 
     def export_leases(self) -> list[RetiredLease]:
@@ -91,11 +115,22 @@ class RetiredLeases:
 
     def import_leases(self, leases: Iterable[RetiredLease]) -> None:
         """Adopt a peer's leases that were retired before the state that this node has loaded."""
-        known_keys = {(each.node_index, each.position) for each in self._leases}
+        known_keys = self._list_keys()
         self._leases += [
             replace(each, end_time_s=each.end_time_s + time.monotonic())
             for each in leases
             if each.position <= self._reset_position and (each.node_index, each.position) not in known_keys
+        ]
+
+    def _list_keys(self) -> set[tuple[int, int]]:
+        return {(each.node_index, each.position) for each in self._leases}
+
+    def _remove_ended_leases(self) -> None:
+        self._leases = [
+            each
+            for each in self._leases
+            if each.end_time_s > time.monotonic()
+            and self._stop_positions.get((each.node_index, each.first_generation), 0) < each.position
         ]
 
 

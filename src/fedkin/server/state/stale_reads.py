@@ -23,11 +23,9 @@ from fedkin.ledger.rules.resize import is_acting
 from fedkin.protocol.admin import StaleReads
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import MAX_LEASE_PAUSE_S, NodeContext
-from fedkin.server.state.retired_leases import MachineStop, RetiredLease, RetiredLeases
+from fedkin.server.state.retired_leases import MAX_CLOCK_RATE_RATIO, MachineStop, RetiredLease, RetiredLeases
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S
 
-_MAX_CLOCK_RATE_RATIO = 1.01
-"""Of two nodes' monotonic clocks. NTP slews each by at most 0.05%."""
 _MAX_REMAINING_S = 1e9
 """`max_stale_read_s` may be infinite, which JSON cannot hold."""
 _NOTIFICATION_TIMEOUT_S = MAX_LEASE_PAUSE_S + FAILURE_TIMEOUT_S
@@ -52,7 +50,7 @@ class StaleReadTracker:
         self._reported_positions = [0] * MAX_NODE_COUNT
         self._change_position = 0
         """Of the last record that has ended an access. A node that has reported it needs no request."""
-        self._retired_leases = RetiredLeases()
+        self._retired_leases = RetiredLeases(context.config.data_path)
         context.peers.register(WaitForPosition, self._handle_request)
         context.peers.register(MachineStop, self._handle_stop)
         self._detect_pause()
@@ -65,6 +63,7 @@ class StaleReadTracker:
         self._retired_leases.add_inactive_statuses(
             context.state.cluster, context.peers.get_inactive_statuses()
         )
+        self._retired_leases.save_leases()
         self._announce_stop()
         context.listening_at = time.monotonic() if context.has_peer_quorum else math.inf
         asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_S, self._detect_pause)
@@ -88,7 +87,7 @@ class StaleReadTracker:
         if isinstance(record, ProgressRecord):
             self._report_times_s[record.node_index] = time.monotonic()
             self._reported_positions[record.node_index] = record.applied_position
-            end_time_s = time.monotonic() + record.max_stale_read_s * _MAX_CLOCK_RATE_RATIO
+            end_time_s = time.monotonic() + record.max_stale_read_s * MAX_CLOCK_RATE_RATIO
             self._retired_leases.handle_report(record.node_index, record.incarnation, end_time_s)
         elif isinstance(record, ResizeRecord | ResizeStepRecord | CopiedDiskRecord):
             self._retired_leases.handle_step(self._context.state.cluster, self._get_end_times_s())
@@ -133,7 +132,7 @@ class StaleReadTracker:
     def _get_end_times_s(self) -> dict[int, float]:
         nodes = zip(self._context.state.cluster.nodes, self._report_times_s, strict=False)
         return {
-            index: time_s + node.max_stale_read_s * _MAX_CLOCK_RATE_RATIO
+            index: time_s + node.max_stale_read_s * MAX_CLOCK_RATE_RATIO
             for index, (node, time_s) in enumerate(nodes)
         }
 
