@@ -10,7 +10,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| `cluster status` exits with 0 while a node repeats `ledger_unreadable`, although a single node's next start fails | Seen |
 | One recorded history had "a copy lacks an input without a cause", for a `--like` of a rolled-back version at level 1. It was not traced | Seen |
 
 ## Restore, resume and move

@@ -3,6 +3,7 @@
 import itertools
 import os
 import re
+import shutil
 import signal
 import ssl
 import sys
@@ -15,6 +16,7 @@ import numpy as np
 import pytest
 from cryptography import x509
 
+from fedkin.cluster.network.tls import issue_certificate
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -140,3 +142,29 @@ def test_node_survives_a_restart_of_etcd_while_its_certificate_is_being_copied()
         assert cluster.is_node_running(0)
         path.write_bytes(content)
         wait_until(lambda: cluster.get_etcd_pid(0) and cluster.is_node_ready(0), "node 0 is ready", 120)
+
+
+@pytest.mark.parametrize("source", ["other_ca", "other_cluster_of_the_ca", "other_node"])
+def test_node_keeps_its_certificate_if_the_files_are_no_renewal(tmp_path, source):
+    with LocalCluster(1, tls=True, directory=tmp_path / "cluster") as cluster:
+        files, other = ClusterDirectory(cluster.directory), ClusterDirectory(tmp_path / "other")
+        authority = None if source == "other_ca" else files.load_authority()
+        other.create([create_member("127.0.0.1", 7400)], tls=True, authority=authority)
+        own_files, other_files = cluster.configs[0].tls, other.load_configs()[0].tls
+        if source == "other_node":
+            key_pair = issue_certificate(authority, 1, ["node-1.example"])
+            Path(other_files.certificate_file).write_text(key_pair.certificate)
+            Path(other_files.key_file).write_text(key_pair.key)
+        expected = load_certificate(cluster.configs[0])
+        for name in ("ca_file", "certificate_file", "key_file"):
+            shutil.copy(getattr(other_files, name), getattr(own_files, name))
+        wait_until(lambda: "certificate_re" in cluster.get_log_path(0).read_text(), "the node has read them")
+        assert "certificate_reloaded" not in cluster.get_log_path(0).read_text()
+        wait_until(lambda: cluster.admin.get_cluster_status().nodes[0].state == "partitioned", "it shows")
+        served = ssl.get_server_certificate(("127.0.0.1", cluster.configs[0].member.http_port))
+        assert x509.load_pem_x509_certificate(served.encode()) == expected
+
+        shutil.copy(cluster.directory / "ca.pem", own_files.ca_file)
+        files._write_certificate(cluster.configs[0], ())
+        wait_until(lambda: "certificate_reloaded" in cluster.get_log_path(0).read_text(), "it is renewed")
+        cluster.wait_until_ready()

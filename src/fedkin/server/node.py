@@ -18,7 +18,6 @@ from fedkin.cluster.membership.log_directories import prepare_data_directory
 from fedkin.cluster.membership.membership import Membership
 from fedkin.cluster.network.peers import DEAD_TICK_COUNT, HEARTBEAT_INTERVAL_S, Peers, PeerStatus
 from fedkin.cluster.network.slow_nodes import list_slow_nodes
-from fedkin.cluster.network.tls import read_expiry_times
 from fedkin.cluster.quorum_check import (
     LEDGER_CHANNEL_NAME,
     QUORUM_CHANNEL_NAME,
@@ -73,6 +72,7 @@ from fedkin.server.resize.driver import ResizeDriver
 from fedkin.server.resize.generation_check import GenerationCheck
 from fedkin.server.resize.service import get_resize_status
 from fedkin.server.stand_ins.stand_ins import StandIns
+from fedkin.server.state.certificate_files import CertificateFiles
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRegistry
 from fedkin.server.state.health import LinkCheck, classify_status, is_usable_endpoint, list_zone_statuses
@@ -161,7 +161,7 @@ class Node:
         self._generation_check = GenerationCheck(context)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
-        self.expiry_times = read_expiry_times(config)
+        self.certificates = CertificateFiles(config)
         self._ready_tick_count = 0
         self._slow_nodes: list[int] = []
         self.queue_delay_s = 0.0
@@ -405,7 +405,7 @@ class Node:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _get_peer_status(self) -> PeerStatus:
-        context = self.context
+        context, database = self.context, self.context.replica.database
         return PeerStatus(
             is_serving=context.is_serving,
             has_quorum=self.is_serving,
@@ -422,7 +422,8 @@ class Node:
             queue_delay_s=self.queue_delay_s,
             data_loop_delay_s=self.stand_ins.lag.delay_s,
             is_lagging=self.stand_ins.lag.is_lagging,
-            is_repaired=self._catch_up.is_repaired,
+            is_repaired=self._catch_up.is_repaired
+            and not (database.has_damaged_rows or database.is_unreadable),
             lost_upload_count=len(self._catch_up.lost_ids),
             store_latencies_s=self._links.get_store_latencies_s(),
             round_trips_s=context.peers.round_trips_s,
@@ -436,7 +437,7 @@ class Node:
             unconverted_count=self._resize.count_unconverted_uploads(),
             resize_error=self._resize.error,
             linked_nodes=self._link_check.linked_nodes,
-            has_broken_link=self._link_check.has_broken_link,
+            has_broken_link=self._link_check.has_broken_link or bool(self.certificates.rejection),
             is_short_of_space=is_short_of_space(context),
             disk_usage=get_disk_usage(context.fragments.space),
             is_stopping=self.is_stopping,
@@ -453,7 +454,7 @@ class Node:
             archive_error=self.archive.error,
             backup_error=self.archive.backup_error,
             has_expired_certificate=any(
-                expiry_time <= datetime.now(UTC) for expiry_time in self.expiry_times.values()
+                expiry_time <= datetime.now(UTC) for expiry_time in self.certificates.expiry_times.values()
             ),
         )
 

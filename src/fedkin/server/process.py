@@ -28,7 +28,7 @@ from fedkin.server.backup.service import run_backups
 from fedkin.server.http import serve_http
 from fedkin.server.http.start_up import answer_health_checks
 from fedkin.server.maintenance.unsynced_files import sync_data_directory
-from fedkin.server.monitoring.certificates import monitor_certificates, reload_etcd_expiry_times
+from fedkin.server.monitoring.certificates import monitor_certificates
 from fedkin.server.node import Node
 from fedkin.server.runtime.gc_pauses import limit_gc_pauses
 from fedkin.server.runtime.heap_prefault import prefault_heap
@@ -97,8 +97,8 @@ async def _serve_node(config: NodeConfig) -> None:
             node.run(),
             run_backups(node),
             limit_gc_pauses(),
-            monitor_certificates(node.expiry_times),
-            reload_etcd_expiry_times(config, node.expiry_times),
+            monitor_certificates(node.certificates.expiry_times),
+            node.certificates.reload_repeatedly(),
         )
         background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
         removal = tasks.create_task(node.logs.wait_until_unneeded())

@@ -43,7 +43,7 @@ class Endpoint:
         self._file_summary = _FILE_SUMMARY.pack(config.generation, slices_checksum)
         self.newest_peer = 0, 0
         """The highest generation in the node.toml of a node that has connected, and that node's index."""
-        self._tls = config.tls and ContextLoader(config.tls, TlsContext)
+        self._tls = config.tls and ContextLoader(config, TlsContext)
         self._unauthenticated: dict[Channel, None] = {}
         self._log_window_end = 0.0
         self._logged_failures: set[tuple[int | str, str]] = set()

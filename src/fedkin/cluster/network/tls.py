@@ -9,9 +9,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
-import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
@@ -85,12 +84,10 @@ def read_authority(certificate_path: Path, key_path: Path) -> KeyPair:
             raise ConfigurationError(f"{description} is not a CA certificate")
         if (expiry_time := certificate.not_valid_after_utc) <= datetime.now(UTC):
             raise ConfigurationError(f"{description} expired on {expiry_time:%Y-%m-%d}")
-        try:
-            certificate.verify_directly_issued_by(issuer)
-        except (ValueError, TypeError, InvalidSignature) as error:
+        if not _is_issued_by(certificate, issuer):
             raise ConfigurationError(
                 f"{description} must be followed by its issuer, up to the self-signed root"
-            ) from error
+            )
     return _encode_key_pair(chain, key)
 
 
@@ -162,6 +159,12 @@ def read_expiry_time(path: str) -> datetime:
         raise ConfigurationError(f"cannot load the certificate {path}: {error}") from error
 
 
+class _FileContents(NamedTuple):
+    authorities: str
+    certificate: str
+    key: str
+
+
 class ContextLoader(Generic[ContextT]):
     """Gives each new connection the files that are on disk now, as etcd does.
 
@@ -169,41 +172,78 @@ class ContextLoader(Generic[ContextT]):
     A context cannot be changed while other threads use it, so a renewal creates another one.
     """
 
-    def __init__(self, files: TlsFiles, create_context: Callable[[TlsFiles], ContextT]) -> None:
-        self._files, self._create_context = files, create_context
+    def __init__(self, config: NodeConfig, create_context: Callable[[TlsFiles], ContextT]) -> None:
+        assert config.certificate_files
+        self.rejection = ""
+        """Why the files on disk are no renewal of the loaded ones, which stay in use, or empty."""
+        self._files, self._create_context = config.certificate_files, create_context
+        self._host = config.member.host
         try:
-            self._contents = self._read_files()
+            self._contents = self._checked_contents = self._read_files()
             self._context = self._create_context(self._files)
         except OSError as error:
-            raise ConfigurationError(f"cannot load {files}: {error}") from error
+            raise ConfigurationError(f"cannot load {self._files}: {error}") from error
 
     def get_context(self) -> ContextT:
         # While the files are being copied, the key and the certificate may be missing or may not match.
-        with contextlib.suppress(OSError):
-            if (contents := self._read_files()) != self._contents:
-                self._context, self._contents = self._create_context(self._files), contents
+        with contextlib.suppress(OSError, ValueError, ConfigurationError, x509.ExtensionNotFound):
+            if (contents := self._read_files()) != self._checked_contents:
+                rejection = _find_rejection(self._contents, contents, self._host)
+                if not rejection and contents != self._contents:
+                    context = self._create_context(self._files)
+                    if contents != self._read_files():
+                        return self._context
+                    self._context, self._contents = context, contents
+                self.rejection, self._checked_contents = rejection, contents
         return self._context
 
-    def _read_files(self) -> list[bytes]:
-        return [Path(name).read_bytes() for name in msgspec.structs.astuple(self._files)]
+    def _read_files(self) -> _FileContents:
+        names = self._files.ca_file, self._files.certificate_file, self._files.key_file
+        return _FileContents(*(Path(name).read_text(errors="replace") for name in names))
+
+
+def _find_rejection(loaded: _FileContents, new: _FileContents, host: str) -> str:
+    """Return why the peers or clients that accept `loaded` would reject `new`. Raises `ValueError`."""
+    chain = x509.load_pem_x509_certificates(new.certificate.encode())
+    for authorities in (loaded.authorities, new.authorities):
+        issuers = x509.load_pem_x509_certificates(authorities.encode())
+        if not any(itertools.starmap(_is_issued_by, itertools.product(chain, issuers))):
+            return "certificate_file or ca_file belongs to another CA"
+    loaded_names, names = (set(get_host_names(each.certificate)) for each in (loaded, new))
+    # The name of `get_cluster_host_name` tells apart the clusters of one CA.
+    if any(name.endswith(".invalid") for name in names ^ loaded_names):
+        return "certificate_file belongs to another cluster"
+    return f"certificate_file is not valid for {host}" if host in loaded_names - names else ""
+
+
+def _is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True
 
 
 def create_client_context(
     config: NodeConfig, *, alpn_protocols: Sequence[str], check_hostname: bool = True
 ) -> ssl.SSLContext | None:
-    if (files := config.certificate_files) is None:
+    if config.certificate_files is None:
         return None
-    return _ReloadingContext(ssl.PROTOCOL_TLS_CLIENT, files, check_hostname, alpn_protocols)
+    return _ReloadingContext(ssl.PROTOCOL_TLS_CLIENT, config, check_hostname, alpn_protocols)
 
 
 class _ReloadingContext(ssl.SSLContext):
     """A client context for libraries that take one. Its own settings are unused."""
 
     def __init__(
-        self, protocol: ssl._SSLMethod, files: TlsFiles, check_hostname: bool, alpn_protocols: Sequence[str]
+        self,
+        protocol: ssl._SSLMethod,
+        config: NodeConfig,
+        check_hostname: bool,
+        alpn_protocols: Sequence[str],
     ) -> None:
         self._should_check_hostname, self._alpn_protocols = check_hostname, alpn_protocols
-        self._loader = ContextLoader(files, self._create_context)
+        self._loader = ContextLoader(config, self._create_context)
 
     def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
         return self._loader.get_context().wrap_socket(*arguments, **options)

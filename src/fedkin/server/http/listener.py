@@ -4,14 +4,14 @@ import asyncio
 import os
 import resource
 import socket
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.network.libssl import HttpsContext
 from fedkin.cluster.network.sockets import create_listener
-from fedkin.cluster.network.tls import ContextLoader, read_expiry_times
+from fedkin.cluster.network.tls import ContextLoader
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.server.http.application import Application
 from fedkin.server.http.io_thread import IoThread
@@ -35,7 +35,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
     threads_by_port = [(config.member.http_port, application.threads)]
     if config.monitoring_port:
         threads_by_port.append((config.monitoring_port, [application.monitoring_thread]))
-    loader = ContextLoader(config.tls, HttpsContext) if config.tls else None
+    loader = ContextLoader(config, HttpsContext) if config.tls else None
     context = loader.get_context() if loader else None
     contexts = [context] if context else []
     with ExitStack() as stack:
@@ -50,7 +50,7 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
             ]
             if loader:
                 all_threads = [thread for _, threads in listeners for thread in threads]
-                runs.append(_reload_certificates(node, loader, contexts, all_threads))
+                runs.append(_reload_certificates(loader, contexts, all_threads))
             running = [tasks.create_task(run) for run in (*runs, application.run())]
             await stop_event.wait()
             node.is_stopping = True
@@ -64,19 +64,16 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
 
 
 async def _reload_certificates(
-    node: Node, loader: ContextLoader[HttpsContext], contexts: list[HttpsContext], threads: list[IoThread]
+    loader: ContextLoader[HttpsContext], contexts: list[HttpsContext], threads: list[IoThread]
 ) -> None:
     """`contexts` keeps one entry for each renewal, since a thread may have just read an older pointer."""
     while True:
         await asyncio.sleep(_RELOAD_INTERVAL_S)
-        if (context := await asyncio.to_thread(loader.get_context)) is contexts[-1]:
-            continue
-        with suppress(ConfigurationError):  # A file is being replaced again, and the next iteration retries.
-            node.expiry_times.update(await asyncio.to_thread(read_expiry_times, node.config))
+        if (context := await asyncio.to_thread(loader.get_context)) is not contexts[-1]:
             contexts.append(context)
             for thread in threads:
                 thread.replace_context(context)
-            _logger.info("certificate_reloaded", expiry_time=node.expiry_times["node"].isoformat())
+            _logger.info("certificate_reloaded")
 
 
 def _create_listener(config: NodeConfig, port: int, stack: ExitStack) -> socket.socket:
