@@ -32,15 +32,8 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| Each hung write halves the assumed rate, so the timeout of 16 MiB grows from 26 s to 1,034 s (`S3Store._put_object`) | Read |
-| The scrub reads one object at a time. About 920 GB a day needs over 40 MB/s in that stream | Read |
-| During a backfill, a client page that is damaged after the import drops intact uploads of imported clients (`read_segment`) | Read |
 | `erase_clients` ignores `ClientRows.damage`: its successor has outdated rows without the mark, and a client without a row is not erased | Read |
-| The archive jobs do not rank nodes with an archive error or a history gap last. Each costs 30 s, and 600 s for the deletion job | Read |
-| The 7 days of a kept backup start again with each `resume` | Read |
-| `list_required_ids` lacks `replaced_upload_id`, and the expired but pinned inputs of a model with `has_erased_input` | Read |
 | After a move to another archive, deleting the source deletes its backup while the destination's first one may be incomplete | Read |
-| A writer that is paused before its manifest can leave a rejected manifest with the confirmed one's number (`find_latest_manifest`) | Read |
 
 ## Rollback and erasure
 

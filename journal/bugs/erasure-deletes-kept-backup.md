@@ -8,6 +8,6 @@
 
 **Fix.** The nodes rewrite the kept backup without that client. No ledger confirms its manifests, so the successor has a fixed name and a create-only write, and deletions follow only the latest manifest.
 
-**Not changed.** A kept backup still goes after 7 days. For a damaged one, see [the later fix](damaged-kept-backup-is-never-erased.md).
+**Later fixes.** A kept backup [no longer goes after 7 days](kept-backup-is-deleted-unnamed.md), and an erasure [reaches a damaged one](damaged-kept-backup-is-never-erased.md).
 
 **Test.** `test_restore_of_an_older_file_keeps_the_later_backup_without_erased_rows` in `tests/archive/test_successive_backups.py`.

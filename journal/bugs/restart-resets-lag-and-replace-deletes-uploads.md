@@ -8,6 +8,6 @@
 
 **Fix.** A node's first estimate comes from the ledger: the age of the last change of the phase, or of a damaged backup's last manifest. Independently, `--replace` without `--previous` takes the backup of an earlier claim only if it has exactly the federation's uploads.
 
-**Cost.** Between a `resume` and the first manifest, one new upload makes `--replace` need `--accept-missing`. After a restart, an idle federation's damaged backup shows the whole age of its manifest. A restart still resets the lag before the very first manifest of a created federation, and before the first rewrite of a backup of 0.5.0. The status lists both as incomplete, and `--replace` refuses both.
+**Cost.** Between a `resume` and the first manifest, one new upload makes `--replace` need `--accept-missing`. After a restart, an idle federation's damaged backup shows the whole age of its manifest. [A later fix](restart-resets-lag-before-first-manifest.md) covers a federation's very first manifest.
 
 **Test.** `test_restart_does_not_reset_the_lag_of_a_backup_without_a_manifest` and `test_earlier_claim_replaces_nothing_while_the_first_manifest_is_pending` in `tests/archive/test_damaged_restores.py`.

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from fedkin.cluster.local.node_process import wait_until
+from fedkin.server.runtime.jobs import rank_nodes
 from tests.archive.backup_checks import (
     ATTEMPT_COUNT,
     Fleet,
@@ -22,6 +23,8 @@ from tests.archive.backup_checks import (
 from tests.archive.clusters import get_cluster_status, kill_nodes, unmount_archive
 from tests.archive.faulty_node import KINDS
 from tests.archive.test_continuous_backup import list_objects, wait_for_backup
+from tests.archive.test_damaged_restores import sync_in_steps
+from tests.archive.test_sparse_upload_ids import create_limited_cluster
 from tests.transfer.commands import resume_federation
 
 # As release 0.5.0 did after a failed write, it confirms manifests without their client rows.
@@ -55,14 +58,14 @@ def test_confirmed_manifest_has_all_rows_whichever_request_fails(tmp_path, kind,
         assert count > 1 or "backup_damaged" not in owner.get_log_path(0).read_text()
 
 
-@pytest.mark.parametrize("kind", ["error", "missing"])
-def test_restore_has_all_rows_whichever_request_fails_once(tmp_path, kind):
+@pytest.mark.parametrize(("kind", "count"), [("error", 1), ("missing", 1), ("lost_reply", ATTEMPT_COUNT)])
+def test_restore_has_all_rows_whichever_request_fails_once(tmp_path, kind, count):
     with create_cluster(archive := tmp_path / "archive") as owner:
         fleet = Fleet.create(owner, "abab")
         wait_for_backup(owner)
     with create_cluster(archive) as rehearsal:
         for index in itertools.count(1):
-            set_faults(archive, kind=kind, index=index)
+            set_faults(archive, kind=kind, index=index, count=count)
             restore_rehearsal(rehearsal)
             fleet.check_rows(rehearsal)
             if not has_fault_fired(archive):
@@ -263,6 +266,78 @@ def test_unreadable_segment_stops_no_backup_and_is_replaced(tmp_path, reader):
     with create_cluster(archive) as rehearsal:
         restore_rehearsal(rehearsal)
         fleet.check_rows(rehearsal, [("a", 1), ("b", 1), ("a", 2)] if reader == "compaction" else None)
+
+
+def test_unreadable_last_manifest_stops_no_backup_after_a_restart(tmp_path):
+    with create_limited_cluster(archive := tmp_path / "archive", 2**40) as cluster:
+        sync_in_steps(cluster, fleet := Fleet.create(cluster), "abc")
+        cluster.stop_node(0)
+        make_unreadable(list_objects(archive, "manifest")[-1])
+        cluster.start_node(0)
+        sync_in_steps(cluster, fleet, "a")
+    with create_cluster(archive) as rehearsal:
+        restore_rehearsal(rehearsal)
+        fleet.check_rows(rehearsal)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_manifest_of_a_paused_writer_displaces_no_confirmed_one(tmp_path, is_killed):
+    # With the file `pause`, a writer stops before its next manifest, which gets the last name of its number.
+    patch = f"""
+from fedkin.server.backup import service
+service.PROGRESS_TIMEOUT_S = 4
+async def write_value(self, kind, value, prefix="", write=draft.Draft.write_value):
+    root = Path(self._context.config.archive)
+    if kind != "manifest" or not (root / "pause").exists():
+        return await write(self, kind, value, prefix)
+    (root / "pause").rename(root / "paused")
+    while (root / "paused").exists():
+        await asyncio.sleep(0.1)
+    name = await write(self, kind, value, prefix + "f" * 16)
+    (root / "written").write_text(name)
+    service.BackupWriter.is_idle = lambda self: True  # As if it had lost its turn.
+    return await asyncio.sleep(3600 * {is_killed}, name)
+draft.Draft.write_value = write_value
+"""
+    with create_cluster(archive := tmp_path / "archive", 3, patch) as cluster:
+        fleet = Fleet.create(cluster)
+        wait_for_backup(cluster)
+        (archive / "pause").touch()
+        cluster.create_credentials("chain", ["new"])  # This step writes only a manifest.
+        wait_until((archive / "paused").exists, "the writer is paused")
+        fleet.sync_clients(cluster, "a")
+        wait_for_backup(cluster)
+        (archive / "paused").unlink()
+        wait_until((archive / "written").exists, "the late manifest is written")
+        if not is_killed:
+            name = (archive / "written").read_text
+            wait_until(lambda: name() and not list(archive.glob(f"backups/*/{name()}")), "it is deleted")
+        kill_nodes(cluster)
+    with create_cluster(archive) as rehearsal:
+        restore_rehearsal(rehearsal)
+        fleet.check_rows(rehearsal)
+
+
+def test_node_with_an_archive_error_is_the_last_to_write_a_backup(tmp_path):
+    writer_index = rank_nodes(((0, True), (1, True), (2, True)), "chain")[0]
+    patch = f"""
+from fedkin.server.archive.service import ArchiveService
+from fedkin.server.backup import service
+service.PROGRESS_TIMEOUT_S = 3600
+def is_failing(context):
+    return context.config.node_index == {writer_index} and Path(context.config.archive, "fail").exists()
+async def copy_page(self, copy_page=draft.Draft.copy_page):
+    if is_failing(self._context):
+        raise ObjectStoreError("the mount is lost")
+    return await copy_page(self)
+draft.Draft.copy_page = copy_page
+ArchiveService.error = property(lambda self: "the mount is lost" * is_failing(self._context))
+"""
+    with create_cluster(archive := tmp_path / "archive", 3, patch) as cluster:
+        fleet = Fleet.create(cluster)
+        wait_for_backup(cluster)
+        (archive / "fail").touch()
+        sync_in_steps(cluster, fleet, "a")
 
 
 def test_backup_advances_while_its_scrub_fails(tmp_path):

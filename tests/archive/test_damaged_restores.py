@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from fedkin.client.transfer.archive_restore import restore_from_archive
 from fedkin.cluster.local.node_process import wait_until
 from tests.archive.backup_checks import (
     Fleet,
@@ -142,6 +143,62 @@ def test_restore_keeps_the_latest_upload_that_a_rollback_has_replaced(tmp_path):
         assert fleet.send_request(rehearsal, "a", "GET", "/uploads/3").status == 200
 
 
+def test_restore_keeps_the_expired_inputs_of_a_model_with_an_erased_input(tmp_path):
+    # As if the erasure were interrupted before it rebuilds the models.
+    patch = """
+from fedkin.server.operations.credentials import CredentialService
+CredentialService.list_dependent_ids = lambda *_: []
+"""
+    with create_cluster(archive := tmp_path / "archive", patch=patch) as owner:
+        fleet = Fleet.create(owner, "abcabca")
+        inputs = {(each["client_id"], each["sequence"]) for each in fleet.rows["a", 3]["model"]["lineage"]}
+        assert {("b", 2), ("c", 2)} <= inputs
+        fleet.sync_clients(owner, "bbc")
+        owner.admin.erase_client("chain", "c", confirm="c")
+        owner.admin.update_settings("chain", {"upload_retention_s": 1})
+        wait_until(lambda: fleet.send_request(owner, "b", "GET", "/uploads/3").status == 410, "it expires")
+        fleet.sync_clients(owner, "b")
+        wait_for_backup(owner)
+        assert fleet.send_request(owner, "b", "GET", "/uploads/2").status == 200
+    with create_cluster(archive) as restored:
+        restore_archive(restored)
+        resume_federation(restored, "chain")
+        wait_for_backfill(restored)
+        assert fleet.send_request(restored, "b", "GET", "/uploads/2").status == 200
+
+
+@pytest.mark.parametrize("client_id", ["b", "a"])
+def test_client_page_that_is_damaged_after_the_import_costs_no_unreported_row(tmp_path, client_id):
+    """The page with the last row of `a` is the last manifest."""
+    patch = """
+from fedkin.server.backup.restorer import Restorer
+async def restore_backup(self, has_turn, restore=Restorer.restore_backup):
+    while self._get_federation().lifecycle.phase != "importing" and Path(self._store.url, "stall").exists():
+        await asyncio.sleep(0.1)
+    await restore(self, has_turn)
+Restorer.restore_backup = restore_backup
+"""
+    with create_cluster(archive := tmp_path / "archive") as owner:
+        sync_in_steps(owner, fleet := Fleet.create(owner), "bbbb", "aaaa")
+    (archive / "stall").touch()
+    with create_cluster(archive, patch=patch) as restored:
+        restore_from_archive(restored.admin, "chain")
+        payload = fleet.create_body(client_id, 5)[-16:]
+        (number,) = (
+            each.name[:12] for each in list_objects(archive, "segment") if payload in each.read_bytes()
+        )
+        for path in (each for each in list_objects(archive, "manifest") if each.name[:12] == number):
+            flip_bit(path)
+        (archive / "stall").unlink()
+        resume_federation(restored, "chain")
+        wait_for_backfill(restored)
+        omissions = restored.admin.get_restore_report("chain").omissions
+        assert ["their manifest is lost" in each.description for each in omissions] == [True] * (
+            client_id == "a"
+        )
+        fleet.check_rows(restored, [key for key in fleet.rows if key[0] != "a" or client_id != "a"])
+
+
 def test_replacement_by_the_same_file_imports_it_again(tmp_path):
     with create_cluster(tmp_path / "archive") as cluster:
         Fleet.create(cluster)
@@ -167,17 +224,20 @@ def test_earlier_claim_replaces_nothing_while_the_first_manifest_is_pending(tmp_
         fleet.check_rows(cluster)
 
 
-@pytest.mark.parametrize("cause", ["resume", "damage"])
+@pytest.mark.parametrize("cause", ["resume", "damage", "creation"])
 def test_restart_does_not_reset_the_lag_of_a_backup_without_a_manifest(tmp_path, cause):
     def get_lag_s():
         return get_cluster_status(cluster)["archive"]["backup_lags_s"]["chain"]
 
     patch = "from fedkin.server.backup import scrub; scrub.SCRUB_INTERVAL_S = 1"
     with create_cluster(archive := tmp_path / "archive", patch=patch) as cluster:
-        Fleet.create(cluster)
-        wait_for_backup(cluster)
+        if cause != "creation":
+            Fleet.create(cluster)
+            wait_for_backup(cluster)
         set_faults(archive, kind="error", method="write_stream", suffix="", count=10**9)
-        if cause == "resume":
+        if cause == "creation":
+            Fleet.create(cluster)
+        elif cause == "resume":
             suspend_federation(cluster, "chain")
             resume_federation(cluster, "chain")
         else:

@@ -31,7 +31,7 @@ def serve_requests(handle_request):
             with suppress(OSError):
                 handle_request(self)
 
-        do_PUT = do_GET
+        do_PUT = do_HEAD = do_GET
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -62,6 +62,8 @@ async def test_slow_read_succeeds_and_stalled_read_fails():
 
 async def test_timeout_of_a_write_grows_until_the_link_meets_it():
     def receive_slowly(handler):
+        if handler.command == "HEAD":
+            return handler.send_error(404)
         handler.rfile.read(int(handler.headers["Content-Length"]))
         time.sleep(5)
         send_headers(handler, 0)
@@ -72,6 +74,20 @@ async def test_timeout_of_a_write_grows_until_the_link_meets_it():
                 await store.overwrite_object("slow", bytes(2**20))
                 return
     pytest.fail("every write timed out")
+
+
+async def test_outage_does_not_lengthen_the_timeout_of_a_write():
+    delays_s = {"/bucket/hung": 600, "/bucket/late": 5}
+
+    def respond_late(handler):
+        handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+        time.sleep(delays_s[handler.path])
+        send_headers(handler, 0)
+
+    with serve_requests(respond_late) as store:
+        for key in "hung", "hung", "hung", "late":
+            with pytest.raises(ObjectStoreError):
+                await store.overwrite_object(key, bytes(2**20))
 
 
 async def test_listing_with_an_error_as_its_body_is_repeated():

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cached_property
 from typing import Any
@@ -80,6 +80,8 @@ class S3Store:
                 await self._transfer_client.put_async(key, content, mode=mode, use_multipart=False)
         except TimeoutError:
             if is_large:
+                with suppress(FileNotFoundError):  # It raises in an outage, which says nothing of the rate.
+                    await self._client.head_async(key)
                 self._write_bytes_per_s = max(bytes_per_s, _MIN_WRITE_BYTES_PER_S)
             raise
         if is_large:

@@ -209,6 +209,16 @@ class ZoneStatus(Struct, frozen=True):
     """From the answering node. It is 0 for that node's zone, and until it is measured."""
 
 
+class KeptBackup(Struct, frozen=True):
+    """A previous continuous backup that may have rows which its federation lacks."""
+
+    federation: str
+    directory: str
+    """In the archive."""
+    remaining_s: float
+    """Until the nodes delete it in any case."""
+
+
 class ArchiveStatus(Struct, frozen=True):
     url: str | None
     """As the answering node has it. None if its configuration lacks the archive that the cluster has used."""
@@ -230,6 +240,7 @@ class ArchiveStatus(Struct, frozen=True):
     """By federation, the seconds since all of its continuous backup was last written or reread."""
     unconfirmed_federations: list[str] = []
     """Those of `pending_federations` that may be rehearsals, and so need a `resume` first."""
+    kept_backups: list[KeptBackup] = []
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -130,6 +130,8 @@ def apply_manifest(state: LedgerState, changes: Changes, record: ManifestRecord)
     if record.expected_manifest_name != (chain.backup.manifest_name if chain.backup else ""):
         return Verdict.PREDECESSOR_CHANGED
     chain.backup = record.progress
+    if record.progress.is_complete and (imported := federation.lifecycle.imported):
+        imported.id_offsets = []  # Before level 2, the end of the import has cleared them.
     federation.lifecycle.last_backup = record.claim_index, record.progress.upload_id, record.progress.position
     changes.federation_names.add(record.federation)
     return Verdict.APPLIED

@@ -41,9 +41,10 @@ def _estimate_lag_s(state: LedgerState, federation: Federation) -> float:
     """For a backup without a usable manifest. It needs only the ledger, so a restart does not reset it."""
     lifecycle = federation.lifecycle
     if lifecycle.chain and (backup := lifecycle.chain.backup):
-        return time.time() - backup.time_s if backup.is_damaged else 0.0
-    position = lifecycle.changed_position
-    return find_age(list_position_ages(state.cluster), position) if position else 0.0
+        return time.time() - backup.time_s
+    if lifecycle.history_start_ms and not lifecycle.changed_position:
+        return time.time() - lifecycle.history_start_ms / 1000
+    return find_age(list_position_ages(state.cluster), lifecycle.changed_position)
 
 
 class BackupLags:

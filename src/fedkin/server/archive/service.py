@@ -26,7 +26,7 @@ from fedkin.ledger.records import (
 from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.concurrency import start_calls
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
-from fedkin.protocol.messages import ArchiveState, ArchiveStatus
+from fedkin.protocol.messages import ArchiveState, ArchiveStatus, KeptBackup
 from fedkin.server.archive.archiver import ARCHIVE_ERRORS, Archiver
 from fedkin.server.archive.backup_lag import BackupLags
 from fedkin.server.archive.chains import may_be_rehearsal
@@ -49,6 +49,7 @@ class ArchiveService:
         self.archiver = Archiver(context, url, replica_check) if (url := context.config.archive) else None
         self.backup_lags = BackupLags(context)
         self.backup_error = ""
+        self.kept_backups: list[KeptBackup] = []
         self.change_count = 0
         """Of the applied records that can change which federations need a backup or a restore."""
         self.model_positions: dict[str, int] = {}
@@ -172,6 +173,7 @@ class ArchiveService:
             },
             self.backup_lags.list_check_ages(),
             unconfirmed_federations=self._list_unconfirmed_names(),
+            kept_backups=self.kept_backups,
         )
 
     def get_errors(self) -> dict[int, str]:

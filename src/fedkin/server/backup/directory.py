@@ -73,14 +73,17 @@ async def list_backups(store: ObjectStore) -> list[BackupId]:
 class BackupDirectory:
     """Each method raises `ObjectStoreError` or `ArchiveContentError`, and all but a write retry first."""
 
-    def __init__(self, store: ObjectStore, backup_id: BackupId) -> None:
+    def __init__(self, store: ObjectStore, backup_id: BackupId, *, omits_unreadable: bool = False) -> None:
+        """With `omits_unreadable`, an object whose reads fail is damaged, unless the whole store fails."""
         self.backup_id = backup_id
+        self._omits_unreadable = omits_unreadable
         self._store = store
         self._prefix = f"{ROOT_PREFIX}/{backup_id.format_name()}"
 
     def open_sibling(self, claim_index: int) -> "BackupDirectory":
         """Return the same federation's backup of another claim."""
-        return BackupDirectory(self._store, self.backup_id._replace(claim_index=claim_index))
+        backup_id = self.backup_id._replace(claim_index=claim_index)
+        return BackupDirectory(self._store, backup_id, omits_unreadable=self._omits_unreadable)
 
     async def list_claim_indexes(self) -> list[int]:
         """Return those of the same federation's backups, in ascending order."""
@@ -164,7 +167,10 @@ class BackupDirectory:
         try:
             content = await _send_request("read", lambda: read(key))
         except ObjectStoreError as error:
-            raise UnreadableObjectError(key, error) from error
+            if not self._omits_unreadable:
+                raise UnreadableObjectError(key, error) from error
+            await self.check_identity()
+            raise ArchiveContentError(f"the object {key} is unreadable: {error}") from error
         if content is None:
             await self.check_identity()
             raise MissingObjectError(f"the archive {self._store.url} lacks the object {key}")
@@ -178,7 +184,7 @@ class BackupDirectory:
     async def read_definition(self, manifest: Manifest) -> ExportDefinition:
         *names, last_name = manifest.list_definition_names()
         for name in names:
-            with suppress(ArchiveContentError):
+            with suppress(ArchiveContentError, UnreadableObjectError):
                 return await self.read_value(name, ExportDefinition)
         return await self.read_value(last_name, ExportDefinition)
 
@@ -190,11 +196,20 @@ class BackupDirectory:
         return manifest
 
     async def find_latest_manifest(self, last_number: int = 0) -> Manifest | None:
-        """Two writers can leave manifests with one number. The confirmed one keeps all its objects."""
+        """Two writers can leave manifests with one number. The confirmed one keeps all its objects.
+
+        If the other one has its objects too, the later round has all rows of both.
+        """
         return await self.select_manifest(await self.list_names(), last_number)
 
     async def select_manifest(self, names: set[str], last_number: int = 0) -> Manifest | None:
         """As `find_latest_manifest`, for the listing `names`. It skips the damaged manifests."""
+
+        def get_sort_key(manifest: Manifest) -> tuple[int, int]:
+            return len(manifest.list_object_names() - names), -(
+                manifest.summary.round_id if manifest.summary else 0
+            )
+
         damage = None
         if last_number:
             names = {name for name in names if get_object_number(name) <= last_number}
@@ -209,7 +224,7 @@ class BackupDirectory:
                 except ArchiveContentError as error:
                     damage = error
             with suppress(ValueError):
-                return min(manifests, key=lambda each: len(each.list_object_names() - names))
+                return min(manifests, key=get_sort_key)
         if damage:
             raise damage
         return None

@@ -21,6 +21,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from fedkin.ledger.rules.backfill import PositionMark
 from fedkin.ledger.rules.imports import MODEL_DECODER
 from fedkin.protocol.archive import encode_origin_id
 from fedkin.protocol.messages import Receipt
@@ -32,6 +33,7 @@ from fedkin.protocol.transfer import (
     ExportCursor,
     ExportedUpload,
     ExportSummary,
+    Omission,
 )
 from fedkin.server.archive.objects import ArchiveContentError
 
@@ -109,6 +111,9 @@ class Predecessor(Struct, frozen=True):
     """Of the import that has converted the ids and positions. It is 0 if they are unchanged."""
     last_number: Counter = 0
     """If both backups share a directory, the objects up to this number are the earlier one's."""
+    id_offsets: list[tuple[int, int]] = []
+    position_marks: list[PositionMark] = []
+    """Both describe an import without a backfill, from level 2. Its positions are exact only in their age."""
 
 
 class ScrubCursor(Struct, frozen=True):
@@ -167,6 +172,8 @@ class Manifest(Struct, kw_only=True):
     checked_at_s: float = 0.0
     """The ledger time at which the last complete scrub began, or at which the backup began."""
     scrub: ScrubCursor | None = None
+    omissions: list[Omission] = []
+    """Of the damaged rows that an erasure has deleted from a kept backup."""
 
     def get_number(self) -> int:
         """The last of `client_names` is the manifest's own object."""

@@ -1,25 +1,64 @@
 """Deletes the backups that a later one has replaced, and those of deleted federations."""
 
 import asyncio
+from contextlib import suppress
+from typing import NamedTuple
 
 import structlog
 
-from fedkin.ledger.state import Federation
-from fedkin.object_store import ObjectStore
+from fedkin.ledger.state import Federation, LedgerState
+from fedkin.object_store import ObjectStore, ObjectStoreError
 from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.messages import KeptBackup
 from fedkin.protocol.transfer import get_cluster_id
-from fedkin.server.archive.objects import ArchiveObjects
-from fedkin.server.backup.directory import BackupDirectory, list_backups
-from fedkin.server.backup.formats import BackupId
+from fedkin.server.archive.objects import ArchiveContentError, ArchiveObjects
+from fedkin.server.backup.directory import (
+    BackupDirectory,
+    MissingObjectError,
+    UnreadableObjectError,
+    list_backups,
+)
+from fedkin.server.backup.formats import ROOT_PREFIX, BackupId, Manifest
 from fedkin.server.backup.kept_backups import erase_clients
 from fedkin.server.backup.row_comparison import RowComparison
 from fedkin.server.node import Node
 
-MAX_KEPT_TIME_S = 7 * 86_400
-"""For a replaced backup with rows that its federation lacks, as after the restore of an older file."""
-
 _logger = structlog.get_logger()
+
+
+class _Successor(NamedTuple):
+    """This cluster's complete backup of a later claim."""
+
+    federation: Federation
+    claim_index: int
+    progress: BackupProgress
+    remaining_s: float
+    """Until the longer retention has passed for all rows of the earlier backups."""
+
+
+def _find_successor(state: LedgerState, backup_id: BackupId) -> _Successor | None:
+    federation = state.federations.get(backup_id.federation)
+    chain = federation.lifecycle.chain if federation else None
+    if not (federation and chain and chain.backup and chain.backup.is_complete and chain.backup.is_verified):
+        return None
+    if backup_id.origin_id != chain.origin_id or backup_id.claim_index >= chain.first_index:
+        return None
+    retention_s = max(federation.settings.upload_retention_s, federation.settings.history_retention_s)
+    remaining_s = chain.backup.started_at_s + retention_s - state.cluster.clock_s
+    return _Successor(federation, chain.first_index, chain.backup, remaining_s)
+
+
+async def follow_kept_backups(node: Node, store: ObjectStore, interval_s: float) -> None:
+    """Keep this node's status current, whichever node runs the deletions."""
+    while True:
+        with suppress(ObjectStoreError):  # The status names an outage of the archive already.
+            node.archive.kept_backups = [
+                KeptBackup(each.federation, f"{ROOT_PREFIX}/{each.format_name()}", successor.remaining_s)
+                for each in await list_backups(store)
+                if (successor := _find_successor(node.context.state, each))
+            ]
+        await asyncio.sleep(interval_s)
 
 
 class ObsoleteBackups:
@@ -38,8 +77,8 @@ class ObsoleteBackups:
         for backup_id in reversed(await list_backups(self._store)):
             directory = BackupDirectory(self._store, backup_id)
             try:
-                if successor := self._find_successor(backup_id):
-                    await self._judge_backup(directory, *successor, is_needed=backup_id in predecessor_ids)
+                if successor := _find_successor(self._context.state, backup_id):
+                    await self._judge_backup(directory, successor, is_needed=backup_id in predecessor_ids)
                 elif await self._is_ended(backup_id):
                     await self._delete_backup(directory, await directory.list_names())
             except Exception as error:
@@ -52,57 +91,61 @@ class ObsoleteBackups:
         if errors:
             raise errors[0]
 
-    def _find_successor(self, backup_id: BackupId) -> tuple[Federation, int, BackupProgress] | None:
-        """Return this cluster's complete backup of a later claim, with its index."""
-        federation = self._context.state.federations.get(backup_id.federation)
-        chain = federation.lifecycle.chain if federation else None
-        if not (
-            federation and chain and chain.backup and chain.backup.is_complete and chain.backup.is_verified
-        ):
-            return None
-        is_later = backup_id.origin_id == chain.origin_id and backup_id.claim_index < chain.first_index
-        return (federation, chain.first_index, chain.backup) if is_later else None
-
     async def _judge_backup(
-        self,
-        directory: BackupDirectory,
-        federation: Federation,
-        claim_index: int,
-        progress: BackupProgress,
-        *,
-        is_needed: bool,
+        self, directory: BackupDirectory, successor: _Successor, *, is_needed: bool
     ) -> None:
         """Delete it, or keep it without the erased rows. `is_needed` is for the predecessor of a kept one."""
-        cluster, backup_id, settings = self._context.state.cluster, directory.backup_id, federation.settings
-        kept_time_s = min(max(settings.upload_retention_s, settings.history_retention_s), MAX_KEPT_TIME_S)
-        if cluster.clock_s - progress.started_at_s > kept_time_s:
+        federation, backup_id = successor.federation, directory.backup_id
+        if successor.remaining_s < 0:
             await self._delete_backup(directory, await directory.list_names())
             return
-        key = federation.federation_id, claim_index, cluster.erasure_count, is_needed
+        erasure_count = self._context.state.cluster.erasure_count
+        key = federation.federation_id, successor.claim_index, erasure_count, is_needed
         if self._kept_backups.get(backup_id, (None,))[0] == key:
             return
-        if not (manifest := await directory.select_manifest(names := await directory.list_names())):
+        has_erasures = any(each.erased_time_ms for each in federation.clients_by_index)
+        try:
+            manifest = await directory.select_manifest(names := await directory.list_names())
+        except ArchiveContentError as error:  # If all manifests are damaged, no restore can read it.
+            if isinstance(error, MissingObjectError) or not has_erasures:
+                raise
+            manifest = None
+        if not manifest:
             if names != await directory.list_names():
                 raise UnavailableError(f"two listings of the backup {backup_id.format_name()} differ")
             await self._delete_backup(directory, names)
             return
-        if not ((comparison := self._comparisons.get(backup_id)) and comparison.federation is federation):
-            comparison = self._comparisons[backup_id] = RowComparison(self._context, federation, directory)
-        is_latest = not manifest.list_later_manifests(names)
-        own_directory = directory.open_sibling(claim_index)
-        if is_latest and not is_needed and await comparison.has_all_rows(manifest, own_directory, progress):
-            # Its writer may have found damage meanwhile.
-            if (successor := self._find_successor(backup_id)) and successor[0] is federation:
-                await self._delete_backup(directory, names)
-            return
-        del self._comparisons[backup_id]
+        read_error = None
+        try:
+            is_latest = not manifest.list_later_manifests(names)
+            if is_latest and not is_needed and await self._has_all_rows(successor, directory, manifest):
+                # Its writer may have found damage meanwhile.
+                if (
+                    later := _find_successor(self._context.state, backup_id)
+                ) and later.federation is federation:
+                    await self._delete_backup(directory, names)
+                return
+        except UnreadableObjectError as error:  # It must not delay an erasure in the other objects.
+            read_error = error
         if backup_id not in self._kept_backups:
             _logger.warning("backup_kept", federation=backup_id.federation, claim_index=backup_id.claim_index)
         predecessor_index = manifest.predecessor.claim_index if manifest.predecessor else None
         self._kept_backups[backup_id] = None, predecessor_index
-        if any(each.erased_time_ms for each in federation.clients_by_index):
+        if has_erasures:
             await erase_clients(self._node, federation, directory, manifest, self._slots)
+        if read_error:
+            raise read_error
+        self._comparisons.pop(backup_id, None)
         self._kept_backups[backup_id] = key, predecessor_index
+
+    async def _has_all_rows(
+        self, successor: _Successor, directory: BackupDirectory, manifest: Manifest
+    ) -> bool:
+        federation, backup_id = successor.federation, directory.backup_id
+        if not ((comparison := self._comparisons.get(backup_id)) and comparison.federation is federation):
+            comparison = self._comparisons[backup_id] = RowComparison(self._context, federation, directory)
+        own_directory = directory.open_sibling(successor.claim_index)
+        return await comparison.has_all_rows(manifest, own_directory, successor.progress)
 
     async def _delete_backup(self, directory: BackupDirectory, names: set[str]) -> None:
         await directory.delete_backup(names)

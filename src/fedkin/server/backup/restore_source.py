@@ -43,8 +43,11 @@ class RestoreSource:
         )
 
 
-async def read_source(directory: BackupDirectory) -> RestoreSource:
-    """Raises `ArchiveContentError` if no restore is possible, or if the owner has replaced an object."""
+async def read_source(directory: BackupDirectory, clients: ClientRows | None = None) -> RestoreSource:
+    """Raises `ArchiveContentError` if no restore is possible, or if the owner has replaced an object.
+
+    With `clients`, it reads no client pages.
+    """
     if not (manifest := await directory.select_manifest(names := await directory.list_names())):
         raise MissingObjectError(
             f"the archive lacks the backup from which federation {directory.backup_id.federation!r} is being "
@@ -52,22 +55,25 @@ async def read_source(directory: BackupDirectory) -> RestoreSource:
         )
     if not (summary := manifest.summary):
         raise ArchiveContentError("the manifest of the continuous backup has no summary")
-    omissions = []
-    if damaged_names := manifest.list_later_manifests(names):
-        text = (
-            f"The changes after round {summary.round_id}, since the manifest {max(damaged_names)} is damaged"
-        )
-        omissions.append(Omission(text, is_required=True))
-    clients = await read_client_rows(directory, manifest)
+    clients = clients or await read_client_rows(directory, manifest)
     if clients.damage:
         latest = await directory.find_latest_manifest()
         if not latest or not set(manifest.client_names) <= set(latest.client_names):
             raise MissingObjectError("the backup's owner has replaced its client pages meanwhile")
-        omissions.append(Omission(f"The latest state of some clients: {clients.damage}", is_required=True))
+    omissions = list_lost_changes(manifest, names, clients)
     segments, gaps = await list_backfill_segments(directory, manifest)
     omissions += [Omission(f"Older uploads and lineages: {gap}") for gap in gaps]
     definition = await directory.read_definition(manifest)
     return RestoreSource(directory, manifest, summary, definition, clients, segments, omissions)
+
+
+def list_lost_changes(manifest: Manifest, names: set[str], clients: ClientRows) -> list[Omission]:
+    """Describe the damaged manifests of the listing `names` that follow `manifest`, and its client pages."""
+    texts = [f"The latest state of some clients: {clients.damage}"] if clients.damage else []
+    if manifest.summary and (damaged_names := manifest.list_later_manifests(names)):
+        round_id, name = manifest.summary.round_id, max(damaged_names)
+        texts.insert(0, f"The changes after round {round_id}, since the manifest {name} is damaged")
+    return list(dict.fromkeys([*manifest.omissions, *(Omission(each, is_required=True) for each in texts)]))
 
 
 async def list_client_rows(source: RestoreSource, store: ObjectStore) -> list[bytes]:

@@ -25,7 +25,7 @@ from fedkin.protocol.transfer import (
 )
 from fedkin.protocol.upload_batches import split_uploads
 from fedkin.server.archive.objects import ArchiveContentError
-from fedkin.server.backup.client_rows import CONCURRENT_READER_COUNT
+from fedkin.server.backup.client_rows import CONCURRENT_READER_COUNT, read_imported_clients
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError
 from fedkin.server.backup.formats import BackupId, Manifest, Segment, SegmentContent
 from fedkin.server.backup.predecessors import BackfillSegment, find_source_backup
@@ -73,12 +73,15 @@ class Restorer:
 
     async def restore_backup(self, has_turn: Callable[[], bool]) -> None:
         """Raises `FedkinError`."""
-        source = await read_source(self._directory)
-        if self._get_federation().lifecycle.phase == "importing":
-            await self._import_clients(source)
+        if (federation := self._get_federation()).lifecycle.phase == "importing":
+            await self._import_clients(await read_source(self._directory))
             return
-        # The clients are imported already, so a later loss of their rows in the archive is no omission.
+        base = (backfill := self._get_backfill()).base
+        source = await read_source(self._directory, await read_imported_clients(federation, backfill))
         await self._record_omissions([each for each in source.omissions if not each.is_required])
+        if source.base.upload_id < base.upload_id or source.base.position < base.position:
+            text = f"Older uploads and lineages after round {source.summary.round_id}: their manifest is lost"
+            await self._record_omissions([Omission(text)])
         for segment in source.segments:
             if not has_turn():
                 return

@@ -58,6 +58,10 @@ class SegmentReader:
 
         return await self._read_part(segment.payload_bytes, segment.block_bytes, decode_blocks)
 
+    def list_payload_ids(self) -> list[int]:
+        """Call it after `read_index` or `read_rows`."""
+        return [upload.upload_id for upload, _ in self._index]
+
     async def read_payloads(self, upload_ids: Container[int]) -> dict[int, memoryview]:
         """Call it after `read_index` or `read_rows`. It leaves out the `damaged_uploads`."""
         offsets = [0, *itertools.accumulate(size_bytes for _, size_bytes in self._index)]

@@ -1,17 +1,19 @@
 """The jobs that write, restore and delete the federations' backups. No sync waits for them."""
 
 import asyncio
+import functools
 import math
 import time
 from abc import abstractmethod
 
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore, open_store
 from fedkin.object_store.store import OPERATION_TIMEOUT_S
 from fedkin.server.archive.backup_lag import get_backup_chain, get_backup_interval_s, get_change_key
 from fedkin.server.backup.draft import MAX_CONCURRENT_SEGMENT_COUNT
 from fedkin.server.backup.formats import BackupId
-from fedkin.server.backup.obsolete_backups import ObsoleteBackups
+from fedkin.server.backup.obsolete_backups import ObsoleteBackups, follow_kept_backups
 from fedkin.server.backup.restorer import Restorer, find_restored_backup
 from fedkin.server.backup.writer import BackupWriter
 from fedkin.server.node import Node
@@ -32,7 +34,11 @@ async def run_backups(node: Node) -> None:
     if node.config.archive:  # A store of its own, so that no revocation queues behind a segment.
         service = BackupService(node, open_store(node.config.archive))
         poll_interval_s = min(node.config.archive_interval_s, _MAX_POLL_INTERVAL_S)
-        await node.context.jobs.run_jobs("backups", service.list_keys, service.create_job, poll_interval_s)
+        follow_backups = functools.partial(follow_kept_backups, node, service.store, service.interval_s)
+        await asyncio.gather(
+            node.context.jobs.run_jobs("backups", service.list_keys, service.create_job, poll_interval_s),
+            node.context.jobs.run_task("kept_backups", follow_backups),
+        )
 
 
 class BackupService:
@@ -94,6 +100,10 @@ class _ArchiveJob(Job):
         self._context = service.node.context
         self._key = key
         self.retry_delay_s = service.interval_s / 4
+
+    @staticmethod
+    def is_preferred(status: PeerStatus) -> bool:
+        return status.has_quorum and not (status.archive_error or status.has_history_gap)
 
     @abstractmethod
     async def _advance_job(self) -> bool:

@@ -52,6 +52,7 @@ class BackupWriter:
         self._node = node
         self._context = node.context
         self._id = backup_id
+        self._store = store
         self._directory = BackupDirectory(store, backup_id)
         self._slots = slots
         self._interval_s = get_backup_interval_s(node.config)
@@ -75,7 +76,9 @@ class BackupWriter:
         name = progress.manifest_name if progress and not progress.is_damaged else ""
         is_continued = manifest is not None and manifest.client_names[-1] == name
         number = get_object_number(progress.manifest_name if progress else "") + 1
-        draft = Draft(self._node, self._id.federation, self._directory, number, self._slots)
+        # The rewrite of a damaged backup must not wait for an unreadable manifest of its predecessor.
+        directory = BackupDirectory(self._store, self._id, omits_unreadable=bool(progress and not name))
+        draft = Draft(self._node, self._id.federation, directory, number, self._slots)
         try:
             if not is_continued:
                 await self._check_identity()
@@ -105,9 +108,9 @@ class BackupWriter:
             with suppress(ObjectStoreError):
                 await self._delete_abandoned_objects()
             if isinstance(error, _OvertakenError):
+                await self._delete_rejected_objects()
                 return False
-            # No new backup can start while the confirmed manifest is unreadable.
-            if isinstance(error, UnreadableObjectError) and manifest and self._count_read_failure(error):
+            if isinstance(error, UnreadableObjectError) and self._count_read_failure(error):
                 return await self._report_damage(progress, error)
             if not isinstance(error, ArchiveContentError):
                 raise
@@ -169,6 +172,13 @@ class BackupWriter:
     async def _delete_abandoned_objects(self) -> None:
         await self._directory.delete_objects(self._abandoned_names)
         self._abandoned_names = set()
+
+    async def _delete_rejected_objects(self) -> None:
+        """The other node may have listed the directory before they arrived, and they escape its erasures."""
+        if (progress := self._get_federation()[1].backup) and not progress.is_damaged:
+            with suppress(MissingObjectError):
+                confirmed = await self._directory.read_manifest(progress.manifest_name)
+                await self._delete_unlisted_objects(confirmed, await self._directory.list_names())
 
     async def _delete_unlisted_objects(self, confirmed: Manifest, names: set[str]) -> None:
         await self._directory.delete_unlisted_objects(confirmed, names)

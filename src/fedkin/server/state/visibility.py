@@ -63,4 +63,5 @@ def _filter_archive_status(status: ArchiveStatus, name: str) -> ArchiveStatus:
         dict.fromkeys(status.backup_errors, _HIDDEN_ERROR),
         {each: age_s for each, age_s in status.backup_check_ages_s.items() if each == name},
         [name] * (name in status.unconfirmed_federations),
+        [each for each in status.kept_backups if each.federation == name],
     )

@@ -4,14 +4,15 @@ import asyncio
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedkin.ledger.records import BackfillModelsRecord, BackfillUploadsRecord
-from fedkin.ledger.rules.backfill import convert_position, list_position_marks, needs_payload
+from fedkin.ledger.rules.backfill import PositionMark, convert_position, list_position_marks, needs_payload
 from fedkin.ledger.rules.export_checks import decode_models
 from fedkin.ledger.rules.imports import remove_erased_models
 from fedkin.ledger.state import Backfill, Federation, Model
 from fedkin.protocol.errors import ConflictError
-from fedkin.protocol.transfer import BackfillRows, ExportBase, UploadBatch
+from fedkin.protocol.transfer import BackfillRows, UploadBatch
 from fedkin.server.node import Node
 from fedkin.server.transfer.import_steps import (
     commit_import_record,
@@ -63,13 +64,10 @@ class BackfillImporter:
         lifecycle = federation.lifecycle
         history = lifecycle.history_key
         with reject_invalid():
+            base, marks = backfill.base, list_position_marks(backfill.base)
+            ids = IdConversion([(base.after_upload_id + 1, backfill.id_offset)], base.upload_id)
             models = await asyncio.to_thread(
-                convert_models,
-                name,
-                backfill.base,
-                backfill.id_offset,
-                lifecycle.import_position,
-                rows.models,
+                convert_models, name, ids, marks, lifecycle.import_position, rows.models
             )
         groups = await asyncio.to_thread(list, encode_rows(remove_erased_models(federation, models)))
         records = [BackfillModelsRecord(name, group, 0, False, history) for group in groups or [[]]]
@@ -90,15 +88,32 @@ class BackfillImporter:
         return federation, backfill
 
 
+class IdConversion:
+    """Converts the source's upload ids up to `last_id` by `ImportProgress.id_offsets`."""
+
+    def __init__(self, id_offsets: list[tuple[int, int]], last_id: int) -> None:
+        self._first_ids, self._offsets = np.array(id_offsets, np.int64).T
+        self._limits = np.append((self._first_ids + self._offsets)[1:] - 1, last_id + self._offsets[-1])
+
+    def convert_ids(
+        self, upload_ids: list[int] | NDArray[np.int64], *, is_bound: bool = False
+    ) -> NDArray[np.int64]:
+        """An id that the import has skipped becomes 0, or with `is_bound` that of its predecessor."""
+        indexes = np.maximum(0, self._first_ids.searchsorted(upload_ids, "right") - 1)
+        converted, limits = np.asarray(upload_ids, np.int64) + self._offsets[indexes], self._limits[indexes]
+        if is_bound:
+            return np.asarray(np.minimum(converted, limits))
+        return np.where((np.asarray(upload_ids) >= self._first_ids[0]) & (converted <= limits), converted, 0)
+
+
 def convert_models(
-    name: str, base: ExportBase, id_offset: int, import_position: int, rows: list[bytes]
+    name: str, ids: IdConversion, marks: list[PositionMark], import_position: int, rows: list[bytes]
 ) -> list[Model]:
     """An input outside the base gets the id 0, as one whose receipt has expired."""
-    models, marks = decode_models(name, rows), list_position_marks(base)
+    models = decode_models(name, rows)
     neighbor_ids = np.frombuffer(b"".join(model.blend.neighbor_upload_ids for model in models), np.int64)
-    upload_ids = np.append(np.array([model.own_upload_id for model in models], np.int64), neighbor_ids)
-    is_in_base = (upload_ids > base.after_upload_id) & (upload_ids <= base.upload_id)
-    upload_ids = np.where(is_in_base, upload_ids + id_offset, 0)
+    own_ids = np.array([model.own_upload_id for model in models], np.int64)
+    upload_ids = ids.convert_ids(np.append(own_ids, neighbor_ids))
     data, end, converted = upload_ids[len(models) :].tobytes(), 0, []
     for model, own_id in zip(models, upload_ids[: len(models)].tolist(), strict=True):
         start, end = end, end + len(model.blend.neighbor_upload_ids)

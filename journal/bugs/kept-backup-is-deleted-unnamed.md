@@ -1,0 +1,15 @@
+# The backup with the only copy of later uploads is deleted after 7 days, unnamed
+
+**Found by** the audit of the known issues of 0.5.0.
+
+**Symptom.** After the restore of an older file, the previous continuous backup has the only copy of the later uploads. The nodes deleted it after 7 days. Only one log line had named it.
+
+**Cause.** A limit of 7 days saved space, and only the node that ran the deletions knew of the backup.
+
+**Fix.** The limit is gone: the backup stays until the longer of the two retentions has passed, by default 90 days. Each node lists the backups, and `cluster status` names the kept ones with their remaining time. A heartbeat with the deleting node's verdicts was rejected, since it would have needed a limit on their number.
+
+**Cost.** The archive holds that copy for longer, and each node makes one more listing every 20 s. The status also names a previous backup while its comparison still runs.
+
+**Left.** The time counts from the start of the current backup, so each `resume` extends it. No clock spans two clusters, and the error keeps data.
+
+**Test.** `test_status_names_a_kept_backup_until_the_longer_retention_has_passed` in `tests/archive/test_kept_backups.py`.
