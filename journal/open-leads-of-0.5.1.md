@@ -49,20 +49,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 |---|---|
 | Behind nginx, a pause, a hold and 429 lose the client's deadline extension, and a 307 with `X-Forwarded-For` becomes 504 | Read |
 
-## Client library
-
-| Lead | Evidence |
-|---|---|
-| `fit` raises `NotImplementedError` for a frozen `float4_e2m1fn_x2` or `complex32` tensor, unlike 0.5.0 (`FrozenTensors.restore_values`) | Seen |
-| For a scripted module with BatchNorm, `fit` uploads other bytes than the `sync` loop, and it cannot run a `torch.export` module. 0.5.0 does the same | Seen |
-| A non-persistent buffer is restored without the attribute that describes it, as in dynamic RoPE | Seen |
-| A node's 504 counts as an upload's progress, so the client returns to that node once before it fails over | Read |
-| `_Snapshot` rewinds all containers of an object with `step`, such as a queue that another thread fills | Read |
-| A state directory from between a backup and the loss counts as continued, and reuses acknowledged sequences (`reconcile_state`) | Read |
-| A client whose first call after a restore is `upload()`, and which then restarts, does not learn a larger cluster | Read |
-| A refused upload with a new key evicts the 64th newest key (`add_pending_upload`) | Read |
-| Two state directories with one credentials file have separate locks, so one can overwrite the other's valid token | Read |
-
 ## Weights
 
 | Lead | Evidence |

@@ -433,3 +433,14 @@ def test_tokens_and_the_audit_log_survive_a_resize(tmp_path):
         wait_until(lambda: holder.send("GET", "/v1/tokens").status == 200, "node 2 accepts the token")
         assert "revoke_token" in [each.operation for each in cluster.admin.iterate_audit_log()]
         assert RawClient(cluster, revoked, node_index=2).send("GET", "/v1/tokens").status in (401, 503)
+
+
+def test_renewal_in_one_state_directory_survives_a_concurrent_one_in_another(cluster, tmp_path):
+    store = Store(cluster, tmp_path)
+    other_file = TokenFile(tmp_path / "other", store.credentials.token, store.path)
+    outdated = other_file.load_tokens()
+    store.renew_token()
+    (tmp_path / "other").mkdir()
+    other_file.save_tokens(replace(outdated, pending=generate_renewed_token(int(time.time() * 1000))))
+    with Client.from_credentials(store.path, tmp_path / "other", timeout_s=60) as other:
+        assert other.get_status().client_id == "store"

@@ -74,7 +74,8 @@ def test_client_returns_to_its_credentials_when_the_cluster_that_it_followed_is_
             assert client.sync(create_parameters(1)).version == 1
 
 
-def test_running_client_accepts_more_nodes_after_a_restore(tmp_path):
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_running_client_accepts_more_nodes_after_a_restore(has_restarted, tmp_path):
     with LocalCluster(1) as cluster:
         cluster.create_federation("chain", create_parameters(0))
         client = cluster.create_client("chain", "a")
@@ -83,6 +84,9 @@ def test_running_client_accepts_more_nodes_after_a_restore(tmp_path):
         replace_by_empty_cluster(cluster)
         run_command(cluster, "federation", "restore", tmp_path / "chain.backup")
         run_command(cluster, "federation", "resume", "chain", "--take-over", "--confirm", "chain")
+        if has_restarted:
+            client.upload(create_parameters(3))
+            client = cluster.create_client("chain", "a")
         client.sync(create_parameters(2))
         assert client.transport._learned.node_count == MAX_NODE_COUNT
 

@@ -87,7 +87,8 @@ def test_small_checkpoint_from_named_parameters_is_kept_or_saved(single_node, cr
     federation = create_federation(single_node, export_parameters(module))
     train_and_sync(federation.create_client(), module)
     train_module(module)
-    restarted.load_state_dict(expected := copy_state(module))
+    for name, values in (expected := copy_state(module)).items():
+        restarted.get_parameter(name).data.copy_(values)  # PyTorch counts no write through `data`.
     restart(federation, restarted)
     (path,) = (federation.directory / "a").glob("replaced-*.pt")
     restarted.load_state_dict(torch.load(path))
@@ -188,3 +189,79 @@ def test_newer_checkpoint_that_keep_module_false_replaces_is_reported(federation
     with pytest.raises(ConfigurationError, match=r"newer than the last sync.*keep_module=True"):
         restart(federation, restarted := load_checkpoint(checkpoint), keep_module=False)
     assert_state(restarted, dict(checkpoint))
+
+
+@pytest.mark.parametrize("input_count", [1, 4])
+def test_small_checkpoint_from_named_parameters_is_refused(input_count, single_node, create_federation):
+    torch.manual_seed(0)
+    module, restarted, new_module = (nn.Linear(input_count, 1) for _ in range(3))
+    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
+    adapter = TorchAdapter(client, module)
+    module.weight.data += 0.01 * torch.randn(1, input_count)
+    synced = adapter.sync().parameters["weight"]
+    module.weight.data += 0.03 * torch.randn(1, input_count)
+    restarted.load_state_dict(dict(module.named_parameters()))
+    with pytest.raises(ConfigurationError, match="keep_module=True"):
+        TorchAdapter(client, restarted)
+    assert torch.equal(restarted.weight, module.weight)
+    TorchAdapter(client, new_module)
+    assert new_module.weight.tolist() == synced.tolist()
+
+
+@pytest.mark.parametrize("reference", ["closure", "attribute"])
+def test_set_extra_state_that_derives_from_another_layer_is_refused(
+    reference, single_node, create_federation
+):
+    linear = nn.Linear(4, 1)
+
+    class AttributeScale(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.sources, self.value = [linear] * (reference == "attribute"), 0.0
+
+        def get_extra_state(self):
+            return {}
+
+        def set_extra_state(self, state):
+            self.value = self.sources[0].weight.max().item()
+
+    class ClosureScale(AttributeScale):
+        def set_extra_state(self, state):
+            self.value = linear.weight.max().item()
+
+    module = nn.Sequential(linear, ClosureScale() if reference == "closure" else AttributeScale())
+    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
+    with pytest.raises(ConfigurationError, match=r"Scale\.set_extra_state.*after_load"):
+        TorchAdapter(client, module, keep_module=True)
+
+
+@pytest.mark.parametrize("keep_module", [True, None])
+def test_only_a_checkpoint_that_descends_from_the_last_rollback_is_kept(
+    keep_module, single_node, create_federation
+):
+    def create_checkpoint_of(step):
+        module.weight.data += step
+        (restarted := nn.Linear(4, 1)).load_state_dict(module.state_dict())
+        return restarted
+
+    def get_weight_after_restart(checkpoint):
+        TorchAdapter(federation.create_client(timeout_s=60), checkpoint, keep_module=keep_module)
+        return checkpoint.weight[0, 0].item()
+
+    def roll_back():
+        single_node.admin.rollback_federation(federation.name, confirm=federation.name, to_round=round_id)
+
+    nn.init.ones_((module := nn.Linear(4, 1)).weight)
+    federation = create_federation(single_node, export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
+    round_id = adapter.sync().receipt.round_id
+    module.weight.data += 100
+    adapter.sync()
+    roll_back()
+    federation.create_client(timeout_s=60).get_model()  # Another process sees the rollback first.
+    assert get_weight_after_restart(create_checkpoint_of(100)) == 1
+    assert adapter.sync().replacement and module.weight[0, 0] == 1
+    assert get_weight_after_restart(create_checkpoint_of(1)) == 2
+    federation.create_client(timeout_s=60).sync(export_parameters(module))
+    roll_back()
+    assert get_weight_after_restart(create_checkpoint_of(1)) == 1

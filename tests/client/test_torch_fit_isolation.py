@@ -73,6 +73,20 @@ class AnnealingLayer(nn.Module):
         return self.scale * self.trained(inputs)
 
 
+class WarmingLayer(nn.Module):
+    """Its state is in no buffer."""
+
+    def __init__(self):
+        super().__init__()
+        self.trained, self.step_count, self.offset = create_linear(), 0, torch.zeros(4)
+
+    def forward(self, inputs):
+        if self.training:
+            self.step_count += 1
+            self.offset += 0.001
+        return (1 - 0.5**self.step_count) * self.trained(inputs) + self.offset.clone()
+
+
 class PlainLookahead:
     """Shares `param_groups`, and counts before the inner step."""
 
@@ -137,7 +151,7 @@ def raise_interrupt(*arguments):
 
 
 @pytest.mark.parametrize("new_row_count", [0, 10])
-@pytest.mark.parametrize("layer_type", [MergingLayer, CachingLayer, AnnealingLayer])
+@pytest.mark.parametrize("layer_type", [MergingLayer, CachingLayer, AnnealingLayer, WarmingLayer])
 def test_layers_with_side_effects_give_the_uploads_of_sync(create_program, layer_type, new_row_count):
     program, expected = (create_program(lambda: nn.Sequential(layer_type())) for _ in range(2))
     for _ in range(3):
@@ -325,3 +339,19 @@ def test_proximal_loss_covers_parameters_that_state_dict_returns_detached(create
     adapter = TorchAdapter(program.adapter._client, module, keep_module=False, proximal_weight=2)
     module.bias.data += 1
     assert adapter.compute_proximal_loss() == 4
+
+
+def test_last_pass_of_a_finite_schedule_is_validated(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(module := create_linear()))
+    optimizer = torch.optim.SGD(module.parameters(), 0.1)
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.1, total_steps=8)
+
+    def train(module, row_indexes):
+        for _ in range(4):
+            optimizer.step()
+            scheduler.step()
+
+    adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
+    for call_count in (1, 2):
+        adapter.fit(train, lambda *_: 1.0, 20)
+        assert scheduler.last_epoch == 4 * call_count

@@ -287,11 +287,12 @@ def test_early_checkpoint_from_named_parameters_is_kept_or_refused(single_node, 
     assert torch.equal(restarted.weight, module.weight)
 
 
-def test_start_values_of_format_1_are_read(federation):
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_start_values_of_earlier_formats_are_read(format_version, federation):
     torch.manual_seed(1)
     train_and_sync(federation.create_client(), module := Network())
-    path = federation.directory / "a" / "start-values-2.pt"
-    torch.save(torch.load(path)[:2], path.with_name("start-values-1.pt"))
+    path = federation.directory / "a" / "start-values-3.pt"
+    torch.save(torch.load(path)[: format_version + 1], path.with_name(f"start-values-{format_version}.pt"))
     path.unlink()
     train_module(module)
     with pytest.raises(ConfigurationError, match="keep_module=True"):

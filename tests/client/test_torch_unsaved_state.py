@@ -6,7 +6,7 @@ from tests.client.torch_modules import torch
 
 # isort: split
 from fedkin.client.pytorch import TorchAdapter, export_parameters
-from fedkin.client.pytorch.isolation import NonPersistentBuffers
+from fedkin.client.pytorch.isolation import UnsavedState
 
 
 class TiedAutoencoder(torch.nn.Linear):
@@ -56,7 +56,7 @@ def test_view_of_a_parameter_follows_it_after_fit(single_node, create_federation
 
 def test_buffer_is_restored_with_the_attribute_that_describes_it():
     layer = DynamicFrequencies()
-    buffers = NonPersistentBuffers(layer)
+    buffers = UnsavedState(layer)
     layer(8)
     buffers.restore_values()
     assert [layer(length).tolist() for length in (1, 8)] == [[1] * 4, [1 / 8] * 4]
@@ -66,7 +66,7 @@ def test_restored_buffers_still_share_their_storage():
     layer = torch.nn.Module()
     layer.register_buffer("table", torch.zeros(2, 4), persistent=False)
     layer.register_buffer("first_row", layer.table[0], persistent=False)
-    buffers = NonPersistentBuffers(layer)
+    buffers = UnsavedState(layer)
     layer.table.add_(5)
     buffers.restore_values()
     layer.table.add_(1)

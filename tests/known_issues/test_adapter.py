@@ -1,10 +1,8 @@
 """Open bugs of the PyTorch adapter."""
 
-import contextlib
-
 import pytest
 
-from fedkin import ConfigurationError, KeyConflictError
+from fedkin import KeyConflictError
 from tests.client.fixtures import create_federation, single_node
 from tests.client.torch_modules import nn, torch
 from tests.known_issues.marks import check_behavior, mark_known_issue
@@ -36,41 +34,6 @@ def sync_and_roll_back(federation, adapter, module):
     assert adapter.sync().replacement and module.weight[0, 0] == 1
 
 
-@mark_known_issue("so few random values can correlate with the last sync by chance")
-def test_small_checkpoint_from_named_parameters_is_kept_or_refused(single_node, create_federation):
-    torch.manual_seed(0)
-    module, restarted = nn.Linear(4, 1), nn.Linear(4, 1)
-    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
-    adapter = TorchAdapter(client, module)
-    module.weight.data += 0.01 * torch.randn(1, 4)
-    adapter.sync()
-    module.weight.data += 0.03 * torch.randn(1, 4)
-    restarted.load_state_dict(dict(module.named_parameters()))
-    with contextlib.suppress(ConfigurationError):
-        TorchAdapter(client, restarted)
-    check_behavior(torch.equal(restarted.weight, module.weight), "the last sync has replaced the checkpoint")
-
-
-@mark_known_issue("a layer without parameters is not probed")
-def test_value_that_is_derived_through_a_closure_is_updated_or_refused(single_node, create_federation):
-    class Scale(nn.Module):
-        value = 0.0
-
-        def get_extra_state(self):
-            return {}
-
-        def set_extra_state(self, state):
-            self.value = module[0].weight.max().item()
-
-    module = nn.Sequential(create_module(), Scale())
-    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
-    with contextlib.suppress(ConfigurationError):
-        adapter = TorchAdapter(client, module, keep_module=True)
-        module[0].weight.data += 1
-        adapter.sync()
-        check_behavior(module[1].value == 1, f"the derived value is {module[1].value}, expected 1")
-
-
 @mark_known_issue("only the last sync's local tensors are saved")
 def test_rollback_undoes_the_training_of_local_tensors(single_node, create_federation):
     federation = create_federation(
@@ -79,17 +42,6 @@ def test_rollback_undoes_the_training_of_local_tensors(single_node, create_feder
     adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
     sync_and_roll_back(federation, adapter, module)
     check_behavior(module.bias.item() <= 1, f"the local bias is {module.bias.item()}, expected at most 1")
-
-
-@mark_known_issue("until the next upload, every checkpoint counts as trained from the replaced model")
-def test_checkpoint_that_was_trained_after_a_rollback_is_kept(single_node, create_federation):
-    federation = create_federation(single_node, export_parameters(module := create_module()))
-    client = federation.create_client(timeout_s=60)
-    sync_and_roll_back(federation, TorchAdapter(client, module, keep_module=True), module)
-    module.weight.data += 1
-    (restarted := create_module()).load_state_dict(module.state_dict())
-    TorchAdapter(federation.create_client(timeout_s=60), restarted, keep_module=True)
-    check_behavior(restarted.weight[0, 0] == 2, "keep_module=True has discarded the later training")
 
 
 @mark_known_issue("a state_dict does not tell a float buffer from a parameter")
@@ -147,22 +99,3 @@ def test_converted_sync_of_an_earlier_release_can_be_repeated(single_node, creat
         client.sync(convert_to_parameters(module.state_dict()), key=1)
     except KeyConflictError as error:
         check_behavior(False, str(error))
-
-
-@mark_known_issue("validation continues the schedule from the end of the uploaded pass")
-def test_last_pass_of_a_finite_schedule_is_validated(single_node, create_federation):
-    federation = create_federation(single_node, export_parameters(module := create_module()))
-    optimizer = torch.optim.SGD(module.parameters(), 0.1)
-    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.1, total_steps=4)
-
-    def train(module, row_indexes):
-        for _ in range(4):
-            optimizer.step()
-            scheduler.step()
-
-    adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
-    try:
-        adapter.fit(train, lambda *_: 1.0, 20)
-    except ValueError as error:
-        check_behavior("Tried to step" not in str(error), str(error))
-        raise

@@ -23,7 +23,7 @@ from fedkin.client.pytorch.inference.replaced_values import save_replaced_values
 from fedkin.client.pytorch.isolation import (
     FrozenTensors,
     Modes,
-    NonPersistentBuffers,
+    UnsavedState,
     leave_evaluation_mode,
     preserve_modes,
     set_modes,
@@ -63,7 +63,7 @@ class TorchAdapter(Generic[Module]):
     `keep_module=True` loads nothing, and `False` loads the whole state of the last sync. Without the
     argument, tensors from a newer checkpoint are kept, and replaced values are saved in the state directory.
     A local value that cannot be loaded raises `ConfigurationError`, unless `keep_unsaved_tensors` is set.
-    The model that a rollback has assigned replaces the federation's tensors in every case.
+    The model that a rollback has assigned replaces the federation's tensors, unless they descend from it.
 
     Tensors are copied in place, so devices and optimizers stay valid, and no load hook runs. Instead
     `after_load(module)` runs after each load, to recompute values that are derived from the tensors.
@@ -113,8 +113,15 @@ class TorchAdapter(Generic[Module]):
                 for key in structure.find_keys(list(newer_names)).values()
             )
         is_replaced = base_version is not None and base_version < client.directory.state.rollback_version
-        if is_replaced or model.rollback_version:  # No checkpoint shows whether it precedes the rollback.
-            self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
+        if is_replaced or model.rollback_version:
+            keys = self._list_loaded_keys(structure)
+            kept_names = self._recorder.log.find_names_after_rollback(
+                client.directory.state.rollback_version,
+                {structure.names[key]: structure.tensors[key] for key in keys},
+            )
+            self._load_cloud_tensors(
+                structure, [key for key in keys if structure.names[key] not in kept_names]
+            )
         values = self._select_local_tensors(structure) | compute_state_digests(
             structure.list_extra_state_layers()
         )
@@ -191,7 +198,8 @@ class TorchAdapter(Generic[Module]):
         previous_model, previous_state = self.model, self._copy_local_state()
         is_trained = not all(np.array_equal(shared[name], self.model.parameters[name]) for name in shared)
         local = copy_to_arrays(self._select_trainable_local_tensors(structure))
-        state, unblended, reset_optimizers = previous_state, _select_unblended(shared), None
+        state, unblended = previous_state, _select_unblended(shared)
+        optimizer_resets: list[Callable[[], None]] = []
         changed_names = {
             name for name, _ in compute_buffer_digests(structure).items() - self._buffer_digests.items()
         }
@@ -204,7 +212,7 @@ class TorchAdapter(Generic[Module]):
         is_modified = any(self._parameter_digests.get(name, each) != each for name, each in digests.items())
         is_modified &= not self._has_private_model
         frozen = FrozenTensors(structure, previous_state.frozen_digests)
-        buffers = previous_buffers = NonPersistentBuffers(module)
+        buffers = previous_buffers = UnsavedState(module)
         previous_sequences = self._list_upload_sequences()
 
         def has_uploaded() -> bool:
@@ -223,8 +231,9 @@ class TorchAdapter(Generic[Module]):
 
         def train_parameters(parameters: Parameters, row_indexes: RowIndexes) -> Parameters:
             # The uploaded pass continues from the adapter's local tensors, which a `sync` may have changed.
-            load_parameters(self.model, parameters, has_local_tensors=reset_optimizers is not None)
-            (reset_optimizers or module.zero_grad)()
+            load_parameters(self.model, parameters, has_local_tensors=bool(optimizer_resets))
+            for reset_optimizers in optimizer_resets or [module.zero_grad]:
+                reset_optimizers()
             with preserve_modes(module):
                 set_modes(self._program_modes)
                 train(module, row_indexes)
@@ -261,17 +270,25 @@ class TorchAdapter(Generic[Module]):
                     state = dataclasses.replace(state, tensors=state.tensors | synced)
                 elif sequence < previous_sequence:  # After a restore.
                     call.set_start(shared | local)
-                blend = self._train_and_upload(call, model, not is_modified, has_uploaded)
+                with record_optimizers(module) as undo_upload:
+                    try:
+                        blend = self._train_and_upload(call, model, not is_modified)
+                    except BaseException:
+                        if not has_uploaded():
+                            undo_upload()
+                        raise
                 state = self._copy_local_state() if blend else synced_state
-                buffers = NonPersistentBuffers(module)
+                buffers = UnsavedState(module)
                 unblended = _select_unblended(
                     blend.parameters if blend else model.parameters | changed_unblended
                 )
-                with record_optimizers(module) as reset_optimizers:
+                with record_optimizers(module) as undo_validation:
+                    # Each pass starts where the uploaded one did, since a schedule may end with that.
+                    optimizer_resets += [undo_validation, undo_upload]
                     try:
                         result = call.select_model(blend or model)
                     finally:
-                        reset_optimizers()
+                        undo_validation()
                 load_parameters(result, result.parameters)
                 names = previous_state.frozen_digests.keys() - state.tensors.keys()
                 frozen.verify_others(
@@ -409,19 +426,11 @@ class TorchAdapter(Generic[Module]):
                 set_modes(self._program_modes)
                 self._after_load(self._module)
 
-    def _train_and_upload(
-        self, call: FitCall, model: Model, is_start_implicit: bool, has_uploaded: Callable[[], bool]
-    ) -> Model | None:
-        """Return None if an earlier attempt was applied. A pass that never will be resets the optimizers."""
-        with record_optimizers(self._module) as reset_optimizers:
-            try:
-                if call.prepare_upload(model, is_start_implicit) is None:
-                    return None
-                return self._upload_module(call.key, model.version, is_from_fit=True)
-            except BaseException:
-                if not has_uploaded():
-                    reset_optimizers()
-                raise
+    def _train_and_upload(self, call: FitCall, model: Model, is_start_implicit: bool) -> Model | None:
+        """Return None if an earlier attempt was applied."""
+        if call.prepare_upload(model, is_start_implicit) is None:
+            return None
+        return self._upload_module(call.key, model.version, is_from_fit=True)
 
     def _upload_module(self, key: UploadKey | None, base_version: int, is_from_fit: bool) -> Model:
         parameters = self._read_shared_parameters(structure := ModuleStructure(self._module))
@@ -489,6 +498,7 @@ class TorchAdapter(Generic[Module]):
                 )
         self.model, self._keys = model, keys
         self._cloud_tensors = {key: cloud_tensors[name] for name, key in keys.items()}
+        self._recorder.rollback_version = model.rollback_version
         self._recorder.cloud_tensors = {
             structure.names[key]: item for key, item in self._cloud_tensors.items()
         }

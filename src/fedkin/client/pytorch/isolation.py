@@ -7,7 +7,7 @@ from typing import TypeAlias
 import torch
 
 from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor, is_readable
-from fedkin.client.pytorch.loading import is_library_code, load_tensors
+from fedkin.client.pytorch.loading import BASE_ATTRIBUTE_NAMES, is_library_code, load_tensors
 from fedkin.client.pytorch.structure import ModuleStructure
 from fedkin.protocol.errors import ConfigurationError
 
@@ -88,8 +88,11 @@ class FrozenTensors:
                 )
 
 
-class NonPersistentBuffers:
-    """Copies of the buffers outside `state_dict()`, except views of the tensors in it."""
+class UnsavedState:
+    """What the layers have outside `state_dict()`: non-persistent buffers, and plain attributes.
+
+    Those of a library's layer are included only beside such a buffer, which they may describe.
+    """
 
     def __init__(self, module: torch.nn.Module) -> None:
         persistent_addresses = {
@@ -101,64 +104,50 @@ class NonPersistentBuffers:
         self._snapshots = [
             _LayerSnapshot(layer, persistent_addresses)
             for layer in module.modules()
-            if layer._non_persistent_buffers_set
+            if layer._non_persistent_buffers_set or not is_library_code(type(layer))
         ]
 
     def restore_values(self) -> None:
         for snapshot in self._snapshots:
-            if snapshot.has_changed_values():
-                snapshot.restore_values()
+            snapshot.restore_values()
 
 
 class _LayerSnapshot:
-    """A layer's non-persistent buffers, and attributes that may describe them, such as a cached length."""
+    """The objects that a layer refers to, and the values of the tensors that are no views of saved ones."""
 
     def __init__(self, layer: torch.nn.Module, persistent_addresses: Collection[int]) -> None:
-        self._layer, self._attributes = layer, _select_plain_attributes(layer)
+        self._layer, self._attributes = layer, _select_own_attributes(layer)
         self._buffers = {
             name: buffer
             for name, buffer in layer._buffers.items()
             if name in layer._non_persistent_buffers_set
         }
-        self._copies = {
-            name: (buffer, buffer.detach().clone())
-            for name, buffer in self._buffers.items()
-            if buffer is not None
-            and is_readable(buffer)
-            and buffer.untyped_storage().data_ptr() not in persistent_addresses
-        }
-
-    def has_changed_values(self) -> bool:
-        """A buffer whose shape has changed is a cache, and does not count."""
-        return any(
-            (buffer := getattr(self._layer, name, None)) is not None
-            and (buffer.shape, buffer.device) == (values.shape, values.device)
-            and not _has_equal_bits(buffer, values.to(buffer.dtype))
-            for name, (_, values) in self._copies.items()
-        )
+        self._copies = [
+            (tensor, tensor.detach().clone())
+            for tensor in (*self._buffers.values(), *self._attributes.values())
+            if isinstance(tensor, torch.Tensor)
+            and is_readable(tensor)
+            and tensor.untyped_storage().data_ptr() not in persistent_addresses
+        ]
 
     def restore_values(self) -> None:
-        """Put the original tensors back, with their storages, which other buffers may share."""
-        for name in _select_plain_attributes(self._layer):
+        """Put the original tensors back, with their storages, which other tensors may share."""
+        for name in _select_own_attributes(self._layer).keys() - self._attributes.keys():
             del vars(self._layer)[name]
         vars(self._layer).update(self._attributes)
         for name, original in self._buffers.items():
             self._layer._buffers[name] = original
-        for buffer, values in self._copies.values():
-            if _has_equal_bits(buffer, values):
+        for tensor, values in self._copies:
+            if _has_equal_bits(tensor, values):
                 continue
-            if (buffer.shape, buffer.dtype) == (values.shape, values.dtype) and 0 not in buffer.stride():
-                buffer.data.copy_(values)
+            if (tensor.shape, tensor.dtype) == (values.shape, values.dtype) and 0 not in tensor.stride():
+                tensor.data.copy_(values)
             else:
-                buffer.data = values.clone()
+                tensor.data = values.clone()
 
 
-def _select_plain_attributes(layer: torch.nn.Module) -> dict[str, object]:
-    return {
-        name: value
-        for name, value in vars(layer).items()
-        if name != "training" and isinstance(value, int | float | torch.Tensor | None)
-    }
+def _select_own_attributes(layer: torch.nn.Module) -> dict[str, object]:
+    return {name: value for name, value in vars(layer).items() if name not in BASE_ATTRIBUTE_NAMES}
 
 
 def _has_equal_bits(tensor: torch.Tensor, other: torch.Tensor) -> bool:

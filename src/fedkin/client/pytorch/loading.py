@@ -1,6 +1,7 @@
 """Writes values into a module in place, and finds the load code that this bypasses."""
 
 import copy
+import inspect
 from collections.abc import Iterator, Mapping
 
 import torch
@@ -11,6 +12,7 @@ from fedkin.protocol.errors import ConfigurationError
 
 _LIBRARY_NAMES = ("torch", "torchvision", "opacus", "peft", "transformers")
 """Their load code only renames keys and converts old checkpoints, and their modes change no tensor."""
+BASE_ATTRIBUTE_NAMES = frozenset(vars(torch.nn.Module()))
 
 
 def is_library_code(function: object) -> bool:
@@ -59,20 +61,27 @@ def list_load_code(structure: ModuleStructure) -> Iterator[str]:
             if not is_library_code(function):
                 yield getattr(function, "__qualname__", type(function).__name__)
         has_setter = type(layer).set_extra_state is not torch.nn.Module.set_extra_state
-        if has_setter and list(layer.parameters()) and _may_derive_values(layer):
+        if has_setter and _may_derive_values(layer):
             yield f"{type(layer).__name__}.set_extra_state"
 
 
 def _may_derive_values(layer: torch.nn.Module) -> bool:
-    """Whether the effect of `set_extra_state` on a copy of `layer` depends on that copy's parameters."""
+    """Whether the effect of `set_extra_state` on a copy of `layer` depends on any parameter.
+
+    The copy includes the layers that its attributes refer to, but not those of a closure or a global name.
+    """
 
     def compute_effect(changes_parameters: bool) -> str:
-        duplicate = copy.deepcopy(layer)
+        copies: dict[int, object] = {}
+        duplicate = copy.deepcopy(layer, copies)
+        parameters = [each for each in copies.values() if isinstance(each, torch.nn.Parameter)]
+        if not parameters:
+            return ""
         state = copy.deepcopy(duplicate.get_extra_state())
-        for parameter in duplicate.parameters() if changes_parameters else ():
+        for parameter in parameters if changes_parameters else ():
             parameter.mul_(-2).add_(1)
         duplicate.set_extra_state(state)
-        for parameter in duplicate.parameters():
+        for parameter in parameters:
             parameter.zero_()
         attributes = [{**vars(each), **each._buffers} for each in duplicate.modules()]
         return compute_object_digest(
@@ -80,13 +89,16 @@ def _may_derive_values(layer: torch.nn.Module) -> bool:
                 compute_object_digest(each[name])
                 for each in attributes
                 for name in each
-                if name not in base_names
+                if name not in BASE_ATTRIBUTE_NAMES
             ]
         )
 
-    base_names = vars(torch.nn.Module())
     try:
+        variables = inspect.getclosurevars(inspect.unwrap(type(layer).set_extra_state))
+        values = (*variables.nonlocals.values(), *variables.globals.values())
+        if any(isinstance(value, torch.nn.Module | torch.nn.Parameter) for value in values):
+            return True
         with torch.no_grad(), mark_internal_read():
             return compute_effect(False) != compute_effect(True)
     except Exception:  # The methods are the program's.
-        return True
+        return bool(list(layer.parameters()))

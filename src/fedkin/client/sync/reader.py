@@ -79,7 +79,8 @@ class ClusterReader:
         check_status(self.directory, status)
         changes = await self._verify_federation(status, timeout_s)
         state = self.directory.state
-        if status.restored_sequence is not None:
+        has_jumped = state.version is not None and status.version > state.version + _MIN_RESTORE_JUMP
+        if status.restored_sequence is not None or has_jumped:
             await self.transport.accept_any_node_count()
         # After a restore, a client with its own state continues its sequence, which shows what was lost.
         is_continued = status.restored_sequence is not None and state.highest_sequence >= max(

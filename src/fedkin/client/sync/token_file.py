@@ -1,18 +1,20 @@
 """The tokens that a client has chosen to replace the one in its credentials file."""
 
 import logging
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import write_atomically
 from fedkin.protocol.renewal import MAX_PRESENTED_TOKEN_COUNT, get_token_time_ms
 from fedkin.protocol.schema import compute_digest
 
 COPY_SUFFIX = ".tokens"
+_COPY_LOCK_TIMEOUT_S = 2.0
 _MAX_PREVIOUS_COUNT = MAX_PRESENTED_TOKEN_COUNT - 3
 
 _Token = Annotated[str, msgspec.Meta(pattern=r"^[!-~]+\Z")]
@@ -68,10 +70,13 @@ class TokenFile:
 
     def save_tokens(self, tokens: Tokens) -> None:
         """Raises `OSError`."""
-        write_atomically(self.path, content := msgspec.json.encode(tokens), 0o600)
+        write_atomically(self.path, msgspec.json.encode(tokens), 0o600)
         if self._copy_path:
-            with suppress(OSError):  # The directory of the credentials may be read-only.
-                write_atomically(self._copy_path, content, 0o600)
+            # The directory of the credentials may be read-only.
+            with suppress(OSError), closing(FileLock.acquire(self._copy_path.parent, _COPY_LOCK_TIMEOUT_S)):
+                if copied := self._read_file(self._copy_path):  # Another state directory may have renewed.
+                    tokens = tokens.add_previous(*copied.list_tokens())
+                write_atomically(self._copy_path, msgspec.json.encode(tokens), 0o600)
 
     def _read_file(self, path: Path) -> Tokens | None:
         try:

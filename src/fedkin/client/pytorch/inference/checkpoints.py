@@ -25,6 +25,8 @@ FILE_NAME = "checkpoints-2.txt"
 """The number is the format version."""
 _FORMAT_1_FILE_NAME = "checkpoints-1.txt"
 _EARLIER_FILE_NAME = "earlier-checkpoints-1.txt"
+_ROLLBACK_FILE_NAME = "rollback-checkpoints-1.txt"
+"""Its lines begin with the version that a rollback has assigned, where the others have a sequence."""
 _MAX_EARLIER_BYTES = 4 * 2**20
 """A digest takes 21 bytes."""
 
@@ -36,11 +38,16 @@ class CheckpointLog:
 
     def __init__(self, directory: Path) -> None:
         self._path, self._format_1_path = directory / FILE_NAME, directory / _FORMAT_1_FILE_NAME
-        self._earlier_path = directory / _EARLIER_FILE_NAME
+        self._earlier_path, self._rollback_path = (
+            directory / _EARLIER_FILE_NAME,
+            directory / _ROLLBACK_FILE_NAME,
+        )
         self._last_entries: dict[str, tuple[int, str]] = {}
 
-    def add_tensors(self, highest_sequence: int, tensors: Mapping[str, torch.Tensor]) -> None:
-        """Record `tensors`, by name, as newer than upload `highest_sequence`."""
+    def add_tensors(
+        self, highest_sequence: int, rollback_version: int, tensors: Mapping[str, torch.Tensor]
+    ) -> None:
+        """Record `tensors`, by name, as newer than upload `highest_sequence` and any `rollback_version`."""
         entries = {
             name: (highest_sequence, _compute_named_digest(name, tensor))
             for name, tensor in tensors.items()
@@ -48,10 +55,10 @@ class CheckpointLog:
         }
         if digests := [entry[1] for name, entry in entries.items() if entry != self._last_entries.get(name)]:
             with suppress(OSError):
-                with self._path.open("a", encoding="ascii") as file:
-                    file.write(f"\n{highest_sequence} {' '.join(digests)}")
+                _append_digests(self._path, highest_sequence, digests)
+                if rollback_version:
+                    _append_digests(self._rollback_path, rollback_version, digests)
                 self._last_entries |= entries
-                _sync_in_background(self._path)
 
     def find_recorded_names(
         self, model_sequence: int, tensors: Mapping[str, torch.Tensor], groups: list[list[str]]
@@ -60,9 +67,7 @@ class CheckpointLog:
 
         Format 1 has one digest for each of the `groups` of names.
         """
-        names: set[str] = set()
-        if digests := _read_digests(self._path, model_sequence):
-            names = {name for name, item in tensors.items() if _compute_named_digest(name, item) in digests}
+        names = _select_names(tensors, _read_digests(self._path, model_sequence))
         if digests := _read_digests(self._format_1_path, model_sequence):
             for group in groups:
                 if compute_tensor_digest(tensors[name] for name in sorted(group)) in digests:
@@ -71,22 +76,37 @@ class CheckpointLog:
 
     def find_earlier_names(self, model_sequence: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
         """Return the `tensors` that were recorded after upload `model_sequence`, but before the last sync."""
-        digests = _read_digests(self._earlier_path, model_sequence)
-        return {name for name, item in tensors.items() if _compute_named_digest(name, item) in digests}
+        return _select_names(tensors, _read_digests(self._earlier_path, model_sequence))
+
+    def find_names_after_rollback(self, version: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
+        """Return the `tensors` that were recorded after their adapter had loaded the rollback's `version`."""
+        return _select_names(tensors, _read_digests(self._rollback_path, version))
 
     def find_unknown_names(self, tensors: Mapping[str, torch.Tensor]) -> set[str]:
         """Return the `tensors` whose values no recorded checkpoint has had."""
         digests = _read_digests(self._earlier_path, 0) | _read_digests(self._path, 0)
-        return {name for name, item in tensors.items() if _compute_named_digest(name, item) not in digests}
+        return tensors.keys() - _select_names(tensors, digests)
 
     def clear(self) -> None:
         """Mark all checkpoints as older than the last sync."""
         self._last_entries = {}
         with suppress(OSError):
             _append_lines(self._earlier_path, self._path.read_bytes())
-        for path in (self._path, self._format_1_path):
+        for path in (self._path, self._format_1_path, self._rollback_path):
             with suppress(OSError):
                 path.unlink()
+
+
+def _select_names(tensors: Mapping[str, torch.Tensor], digests: set[str]) -> set[str]:
+    return {
+        name for name, item in tensors.items() if digests and _compute_named_digest(name, item) in digests
+    }
+
+
+def _append_digests(path: Path, number: int, digests: list[str]) -> None:
+    with path.open("a", encoding="ascii") as file:
+        file.write(f"\n{number} {' '.join(digests)}")
+    _sync_in_background(path)
 
 
 def _append_lines(path: Path, lines: bytes) -> None:
@@ -140,6 +160,8 @@ class CheckpointRecorder:
         """The client's highest at the adapter's start or last sync."""
         self.cloud_tensors: dict[str, torch.Tensor] = {}
         """Those of the adapter's model, by name. The cluster may rebuild it, as after an erasure."""
+        self.rollback_version = 0
+        """That of the adapter's model."""
         self._client, self._is_syncing = client, False
         self._tracked_names: set[str] = set()
 
@@ -208,6 +230,7 @@ class CheckpointRecorder:
         """A frozen backbone is skipped, since its digests would take long and nothing replaces it."""
         self.log.add_tensors(
             self.sequence if self._is_syncing else self._client.directory.state.highest_sequence,
+            self.rollback_version,
             {
                 name: item
                 for name, item in tensors.items()

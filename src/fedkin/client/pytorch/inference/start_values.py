@@ -10,9 +10,9 @@ import torch
 from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor
 from fedkin.protocol.files import open_atomically
 
-FILE_NAME = "start-values-2.pt"
-"""The number is the format version."""
-_FORMAT_1_FILE_NAME = "start-values-1.pt"
+FILE_NAME = "start-values-3.pt"
+"""The number is the format version. Each has added one item to the file's tuple."""
+_EARLIER_FILE_NAMES = ("start-values-2.pt", "start-values-1.pt")
 _SAMPLE_SIZE = 256
 _MIN_CORRELATION = 0.5
 _MIN_STANDARD_DEVIATIONS = 4.0
@@ -30,11 +30,13 @@ class StartValues:
         self._digests: dict[str, str] = {}
         self._fixed_names: list[str] = []
         """The parameters whose first values were the federation's initial ones, and so are not random."""
+        self._write_counts: dict[str, int] = {}
+        """How often the first start had written each parameter in place. `load_state_dict` adds one."""
         with suppress(Exception):  # `torch.load` raises many types for a missing or damaged file.
-            if self._path.exists():
-                self._samples, self._digests, self._fixed_names = torch.load(self._path, weights_only=True)
-            else:
-                self._samples, self._digests = torch.load(directory / _FORMAT_1_FILE_NAME, weights_only=True)
+            path = next(filter(Path.exists, (directory / name for name in (FILE_NAME, *_EARLIER_FILE_NAMES))))
+            items = list(torch.load(path, weights_only=True))
+            items += [[], {}][len(items) - 2 :]
+            self._samples, self._digests, self._fixed_names, self._write_counts = items
 
     def add_tensors(
         self,
@@ -47,7 +49,11 @@ class StartValues:
         digests = {
             name: compute_tensor_digest([buffers[name]]) for name in buffers.keys() - self._digests.keys()
         }
-        if samples or digests:
+        counts = {
+            name: _count_writes(parameters[name]) for name in parameters.keys() - self._write_counts.keys()
+        }
+        if samples or digests or counts:
+            self._write_counts |= counts
             self._samples |= samples
             self._fixed_names += [
                 name
@@ -56,7 +62,7 @@ class StartValues:
             ]
             self._digests |= digests
             with suppress(OSError, RuntimeError), open_atomically(self._path, 0o600) as file:
-                torch.save((self._samples, self._digests, self._fixed_names), file)
+                torch.save((self._samples, self._digests, self._fixed_names, self._write_counts), file)
 
     def has_buffer_changed(self, name: str, buffer: torch.Tensor) -> bool:
         return name in self._digests and self._digests[name] != compute_tensor_digest([buffer])
@@ -70,15 +76,21 @@ class StartValues:
         variance 1 / (n - 1). A partly fixed initialization does too, but is as close to the first start.
         Before the first upload, `synced` may be the first start's values.
         A parameter in `_fixed_names` has no random part, so its correlation suffices.
+        Few values show no correlation, so one that was written more often than at the first start counts too.
         """
         layers: dict[str, list[tuple[str, int, float, float]]] = {}
+        loaded_names = []
         for name, parameter in parameters.items():
             if name not in self._samples or parameter.shape != synced[name].shape:
                 continue
             values, first_values = _take_sample(parameter), self._samples[name]
-            if values.shape != first_values.shape or (is_changed := values != first_values).sum() < 2:
+            if values.shape != first_values.shape:
                 continue
-            if (values - first_values).norm() < _MAX_ROUNDING_ERROR * first_values.norm():
+            if (values - first_values).norm() <= _MAX_ROUNDING_ERROR * first_values.norm():
+                continue
+            if _count_writes(parameter) > self._write_counts.get(name, math.inf):
+                loaded_names.append(name)
+            if (is_changed := values != first_values).sum() < 2:
                 continue
             # An element that has its first value is no evidence, as an embedding's unused row.
             samples = torch.stack([values, _take_sample(synced[name]), first_values])[:, is_changed]
@@ -95,7 +107,11 @@ class StartValues:
             min_correlation = max(_MIN_CORRELATION, _MIN_STANDARD_DEVIATIONS / math.sqrt(weight))
             if correlation > min_correlation and closer_fraction > _MIN_CLOSER_FRACTION:
                 return [row[0] for row in rows]
-        return []
+        return loaded_names
+
+
+def _count_writes(tensor: torch.Tensor) -> int:
+    return 0 if tensor.is_inference() else tensor._version
 
 
 def _take_sample(tensor: torch.Tensor) -> torch.Tensor:

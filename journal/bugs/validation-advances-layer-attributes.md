@@ -1,0 +1,15 @@
+# Validation advanced the plain attributes of a layer
+
+**Found by** the maintainers, as a known issue of 0.5.0.
+
+**Symptom.** A layer with a step count or a tensor outside its buffers gave other uploads under `fit` than under `sync`.
+
+**Cause.** Attributes were restored only beside a non-persistent buffer that had changed.
+
+**Fix.** That condition is deleted. All attributes of the program's layers are bound to their earlier objects again, and tensors get their earlier values. Restoring only numbers and tensors was rejected: a cache could return to its earlier size while a tuple still describes the later one.
+
+**Test.** `test_layers_with_side_effects_give_the_uploads_of_sync[WarmingLayer-*]`.
+
+**Not reset.** The global random generators. Another thread would draw the same numbers twice, which for Opacus is the same noise in two uploads.
+
+**Cost.** `fit` copies the tensors in such attributes, and a cache that only validation fills is computed again.
