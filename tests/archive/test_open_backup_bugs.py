@@ -8,12 +8,10 @@ from fedkin.client import transfer
 from fedkin.client.transfer.archive_restore import restore_from_archive
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.testing import LocalCluster
-from tests.archive.backup_checks import Fleet, create_cluster, make_unreadable, restore_archive
+from tests.archive.backup_checks import Fleet, create_cluster, make_unreadable
 from tests.archive.clusters import get_cluster_status
-from tests.archive.test_continuous_backup import list_objects, wait_for_backfill, wait_for_backup
+from tests.archive.test_continuous_backup import list_objects, wait_for_backfill
 from tests.archive.test_damaged_restores import sync_in_steps
-from tests.archive.test_sparse_upload_ids import create_limited_cluster
-from tests.archive.test_successive_backups import wait_for_incomplete_backup
 from tests.transfer.commands import resume_federation
 from tests.transfer.long_histories import SYNC_COUNT, create_long_history
 from tests.transfer.test_backfill import restore_until_it_serves
@@ -54,22 +52,3 @@ def test_restore_with_accept_missing_omits_an_unreadable_object(tmp_path):
             assert fleet.send_request(cluster, client_id, "GET", f"/uploads/{sequence}").status == 200
         if is_blocked:
             pytest.fail("the backfill waits until the unreadable object is deleted")
-
-
-@mark_open("a whole import renumbers the uploads, so no id offset links the new backup to its source")
-def test_second_loss_after_a_whole_import_keeps_the_old_uploads(tmp_path):
-    with create_cluster(archive := tmp_path / "archive") as owner:
-        fleet = Fleet.create(owner, "abcabcabc")
-        wait_for_backup(owner)
-    (archive / "stall").touch()
-    with create_limited_cluster(archive, 1) as restored:
-        restore_archive(restored)
-        resume_federation(restored, "chain")
-        fleet.check_rows(restored)
-        wait_for_incomplete_backup(restored)
-    with create_cluster(archive) as rehearsal:
-        restore_from_archive(rehearsal.admin, "chain")
-        resume_federation(rehearsal, "chain", "--rehearsal")
-        wait_for_backfill(rehearsal)
-        if (status := fleet.send_request(rehearsal, "a", "GET", "/uploads/1").status) != 200:
-            pytest.fail(f"an upload that the previous backup has gets status {status}")

@@ -1,9 +1,11 @@
 """A federation whose upload ids span more than a backfill may reserve is imported whole."""
 
+import itertools
+
 import pytest
 
 from fedkin.cluster.local.node_process import wait_until
-from tests.archive.backup_checks import Fleet, create_cluster, restore_archive
+from tests.archive.backup_checks import Fleet, create_cluster, restore_archive, restore_rehearsal
 from tests.archive.test_continuous_backup import wait_for_backup
 from tests.archive.test_damaged_restores import flip_payload_bit, sync_in_steps
 from tests.archive.test_successive_backups import wait_for_incomplete_backup
@@ -75,3 +77,38 @@ def test_whole_import_leaves_out_only_what_the_backup_lacks(tmp_path, defect):
             assert (status == 200) == (defect == "incomplete" or client_id != "c")
         if defect == "damaged":
             fleet.check_rows(restored, [key for key in fleet.rows if key != ("c", 3)])
+
+
+@pytest.mark.parametrize("copied_page_count", [0, 6])
+def test_second_loss_after_a_whole_import_keeps_the_old_uploads(tmp_path, copied_page_count):
+    # The new backup stalls before its first old row, or after all uploads and some lineages.
+    patch = (
+        SMALL_LIMITS.format(limit=1)
+        + f"""
+exporter.ROWS_PER_PAGE, page_count = 4, 0
+async def copy_some_pages(self, cursor):
+    global page_count
+    if (page_count := page_count + 1) > {copied_page_count}:
+        Path(self._context.config.archive, "stall").touch()
+    await copy_page(self, cursor)
+draft.Draft.copy_backfill_page = copy_some_pages
+"""
+    )
+    with create_cluster(archive := tmp_path / "archive") as owner:
+        fleet = Fleet.create(owner)
+        owner.create_federation("other", create_parameters(size=4))
+        other, sequences = RawClient.enroll(owner, "other"), itertools.count(1)
+        for _ in range(4):  # The import closes these gaps in the ids.
+            for sequence in itertools.islice(sequences, 8):
+                assert other.send("PUT", f"/uploads/{sequence}", create_body(1, 4)).status < 300
+            sync_in_steps(owner, fleet, "abc")
+    with create_cluster(archive, patch=patch) as restored:
+        restore_archive(restored)
+        resume_federation(restored, "chain")
+        fleet.sync_clients(restored, "ab")
+        wait_until((archive / "stall").exists, "the backup stalls")
+        fleet.sync_clients(restored, "a")
+        wait_for_incomplete_backup(restored)
+    with create_cluster(archive) as rehearsal:
+        restore_rehearsal(rehearsal)
+        fleet.check_rows(rehearsal)

@@ -132,7 +132,9 @@ def _end_import(state: LedgerState, changes: Changes, federation: Federation, re
             version=int(get_extreme(table.get_versions(0), initial=0)),
             credential_generation=int(get_extreme(table.columns["credential_generation"], initial=0)),
         )
-    progress.id_offsets, progress.lost_upload_ids = [], []
+    progress.lost_upload_ids = []
+    if state.cluster.level < 2 or lifecycle.backfill:
+        progress.id_offsets = []  # Otherwise they link the first backup to that of the source.
     state.cluster.abandoned_imports.pop(federation.name, None)
     lifecycle.round_offset = max(0, summary.round_id + 1 - state.cluster.position)
     lifecycle.restore_point, lifecycle.change_logs = summary.restore_point, summary.change_logs
