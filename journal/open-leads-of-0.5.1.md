@@ -32,7 +32,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| `erase_clients` ignores `ClientRows.damage`: its successor has outdated rows without the mark, and a client without a row is not erased | Read |
 | After a move to another archive, deleting the source deletes its backup while the destination's first one may be incomplete | Read |
 
 ## Rollback and erasure

@@ -8,6 +8,6 @@
 
 **Fix.** The rewrite deletes a segment whose rows are unreadable, or that needs a rewrite and has a damaged payload of another client. The manifest still lists it, so that a restore names the omission.
 
-**Cost.** The other clients' rows in that segment are lost with it, even if the damage was temporary. The nodes log `backup_segment_deleted`. A missing definition or a read error of the store still blocks the erasure, and so does the inherited part of a backup that was being rewritten after damage.
+**Cost.** The other clients' rows in that segment were lost with it, until [a later fix](erasure-deletes-intact-uploads-of-kept-backup.md). [Another](erasure-misses-kept-backup-with-a-defect.md) covers the other defects.
 
 **Test.** `test_erasure_reaches_a_kept_backup_that_is_damaged` in `tests/archive/test_damaged_restores.py`, which was an expected failure. Its case with a damaged payload of the erased client passed before too.

@@ -12,7 +12,7 @@ from fedkin.ledger.records import (
 )
 from fedkin.ledger.rules import lifecycle
 from fedkin.ledger.rules.round_kernel import find_inputs
-from fedkin.ledger.state import Client, Federation, LedgerState
+from fedkin.ledger.state import Client, ClientRow, Federation, LedgerState
 from fedkin.protocol.transfer import MAX_COUNTER
 
 
@@ -89,6 +89,12 @@ def is_erasure_incomplete(client: Client) -> bool:
 
 
 def _clear_client(state: LedgerState, changes: Changes, federation: Federation, client: Client) -> None:
+    clear_client_data(client)
+    record_erasure(state, changes, federation, client)
+
+
+def clear_client_data(client: Client | ClientRow) -> None:
+    """Its credential and the times of that stay."""
     client.erased_sequence, client.base_version = client.highest_sequence, client.version + 1
     if client.erased_sequence:
         client.used_sequences, client.erasure_base_version = (1, client.erased_sequence + 1), 0
@@ -96,7 +102,6 @@ def _clear_client(state: LedgerState, changes: Changes, federation: Federation, 
         client.erasure_base_version = client.base_version
     client.upload, client.model, client.profile, client.has_erased_input = None, None, b"", False
     client.replacements, client.replaced_upload_id, client.initial_versions = (), 0, ()
-    record_erasure(state, changes, federation, client)
 
 
 def apply_erased_inputs(state: LedgerState, changes: Changes, record: ErasedInputsRecord) -> Verdict:

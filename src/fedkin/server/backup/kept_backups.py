@@ -2,45 +2,119 @@
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 
 import msgspec
-import structlog
-from msgspec.structs import replace
 
+from fedkin.ledger.rules.erasure import clear_client_data
 from fedkin.ledger.rules.imports import CLIENT_DECODER
 from fedkin.ledger.state import ClientRow, Federation, Retention
-from fedkin.protocol.errors import UnavailableError
+from fedkin.protocol.transfer import MAX_COUNTER, Omission
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.compaction import CompactionPolicy
-from fedkin.server.backup.directory import BackupDirectory
+from fedkin.server.backup.directory import BackupDirectory, UnreadableObjectError
 from fedkin.server.backup.draft import Draft
-from fedkin.server.backup.formats import ClientPage, Manifest, Segment
+from fedkin.server.backup.formats import (
+    ClientPage,
+    Manifest,
+    Segment,
+    SegmentContent,
+    get_object_number,
+    is_manifest,
+)
+from fedkin.server.backup.predecessors import adopt_inherited_segments
+from fedkin.server.backup.restore_source import describe_uploads, list_lost_changes
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.node import Node
 from fedkin.server.transfer.exporter import ROWS_PER_PAGE
 
-_logger = structlog.get_logger()
+_ALL_ROWS = MAX_COUNTER, MAX_COUNTER
+"""In `Manifest.erasures`. The backup can have rows beyond the counters of a client's last readable row."""
 
 
 class _ErasureDraft(Draft):
-    """Deletes a damaged segment that may have erased rows. It stays listed, so that a restore names it."""
+    """An unreadable segment stays as it is, since it may be intact, and have the only copy of its rows."""
 
-    deleted_names: frozenset[str] = frozenset()
+    read_error: UnreadableObjectError | None = None
 
     async def _rewrite_segments(self, run: Sequence[Segment], policy: CompactionPolicy) -> list[Segment]:
+        (segment,) = run
         try:
-            return await super()._rewrite_segments(run, policy)
+            with suppress(ArchiveContentError):
+                return await super()._rewrite_segments(run, policy)
+            return await self._copy_intact_rows(segment, policy)
+        except UnreadableObjectError as error:
+            self.read_error = error
+            return [segment]
+
+    async def _copy_intact_rows(self, segment: Segment, policy: CompactionPolicy) -> list[Segment]:
+        """The damaged part may have erased rows, so the manifest keeps only its description."""
+        reader, content, omissions = SegmentReader(self._directory, segment), SegmentContent(), []
+        try:
+            content = await reader.read_rows()
         except ArchiveContentError as error:
-            (segment,) = run
-            await self._directory.delete_objects([segment.name])
-            self.deleted_names |= {segment.name}
-            _logger.warning(
-                "backup_segment_deleted", federation=self._name, segment=segment.name, cause=str(error)
+            omissions.append(Omission(f"The rows of the damaged object {segment.name}: {error}"))
+            with suppress(ArchiveContentError):
+                content.uploads = await reader.read_index()
+        payloads = await reader.read_payloads(
+            {each.upload_id for each in content.uploads if policy.keeps_payload(each)}
+        )
+        if receipts := [each.receipt for each in reader.damaged_uploads]:
+            omissions.append(Omission(f"The damaged bytes of the uploads {describe_uploads(receipts)}"))
+        content.models = await asyncio.to_thread(policy.filter_models, content.models)
+        self.manifest.omissions += omissions
+
+        async def iterate_payloads() -> AsyncIterator[dict[int, memoryview]]:
+            yield payloads
+
+        return (
+            [await self._write_segment(content, iterate_payloads)]
+            if content.uploads or content.models
+            else []
+        )
+
+    async def write_successor(
+        self, federation: Federation, clients: list[ClientRow], *, has_new_erasures: bool
+    ) -> None:
+        manifest, directory, segments = self.manifest, self._directory, self.manifest.list_segments()
+        erasures, count = manifest.erasures, manifest.erasure_count
+        policy = CompactionPolicy(
+            federation.settings, Retention(), [], 0.0, erasures, count, merges_segments=False
+        )
+        try:
+            await self._mark_dependent_clients(clients)
+            await self.compact_segments(policy, math.inf)
+            if not has_new_erasures and manifest.list_segments() == segments:
+                await directory.delete_objects(self.written_names)
+                return
+            manifest.client_names, manifest.client_row_count = [], len(clients)
+            for start in range(0, len(clients), ROWS_PER_PAGE):
+                rows = list(map(msgspec.msgpack.encode, clients[start : start + ROWS_PER_PAGE]))
+                manifest.client_names.append(await self.write_value("clients", ClientPage(rows)))
+            names = manifest.list_object_names() & self.written_names
+            await directory.check_objects(names - await directory.list_names())
+        except Exception:
+            await directory.delete_objects(self.written_names)
+            raise
+        await directory.create_manifest(self.number, manifest)
+
+    async def _mark_dependent_clients(self, clients: list[ClientRow]) -> None:
+        manifest, upload_ids = self.manifest, set[int]()
+        erased_ids = {client_id for client_id, limits in manifest.erasures.items() if limits == _ALL_ROWS}
+        for segment in manifest.list_segments():
+            if segment.payload_count and segment.erasure_count != manifest.erasure_count:
+                # A restore rebuilds the models whose inputs it lacks.
+                with suppress(ArchiveContentError, UnreadableObjectError):
+                    uploads = await SegmentReader(self._directory, segment).read_index()
+                    upload_ids.update(
+                        each.upload_id for each in uploads if each.receipt.client_id in erased_ids
+                    )
+        for client in clients:
+            client.has_erased_input |= bool(
+                client.model and upload_ids.intersection(client.model.get_upload_ids())
             )
-            return [replace(segment, erasure_count=policy.erasure_count)]
 
 
 async def erase_clients(
@@ -48,80 +122,44 @@ async def erase_clients(
     federation: Federation,
     directory: BackupDirectory,
     manifest: Manifest,
+    names: set[str],
     slots: asyncio.Semaphore,
 ) -> None:
-    """Several nodes may run it at once: only one can create the successor of a manifest."""
+    """`manifest` is the latest intact one of the listing `names`.
+
+    Several nodes may run it at once: only one can create the successor of a manifest.
+    """
     await directory.remove_partial_objects()
-    rows = (await read_client_rows(directory, manifest)).rows
-    clients = await asyncio.to_thread(lambda: list(map(CLIENT_DECODER.decode, rows.values())))
-    erased = [each for each in clients if _lacks_erasure(federation, each)]
-    segments = manifest.list_segments() + manifest.backlog_segments
-    counts = {manifest.client_erasure_count, *(each.erasure_count for each in segments)}
-    if erased or counts != {manifest.erasure_count}:
-        erased_ids, upload_ids = {each.client_id for each in erased}, set[int]()
-        for segment in (each for each in segments if each.payload_count):
-            with suppress(ArchiveContentError):  # A restore rebuilds the models whose inputs it lacks.
-                uploads = await SegmentReader(directory, segment).read_index()
-                upload_ids.update(each.upload_id for each in uploads if each.receipt.client_id in erased_ids)
-        for client in erased:
-            _erase_row(client)
-            manifest.erasures[client.client_id] = client.erased_sequence, client.first_unerased_version
-        for client in clients:
-            client.has_erased_input |= bool(
-                client.model and upload_ids.intersection(client.model.get_upload_ids())
-            )
-        draft = _ErasureDraft(node, federation.name, directory, manifest.get_number() + 1, slots)
-        await _write_successor(draft, directory, manifest, federation, clients)
+    rows = await read_client_rows(directory, manifest)
+    clients = await asyncio.to_thread(lambda: list(map(CLIENT_DECODER.decode, rows.rows.values())))
+    times_ms = {each.client_id: each.erased_time_ms for each in clients}
+    erased_ids = {
+        each.client_id
+        for each in federation.clients_by_index
+        if each.erased_time_ms > times_ms.get(each.client_id, 0)
+        and manifest.erasures.get(each.client_id) != _ALL_ROWS
+    }
+    # The rows keep the times of their credentials, so that `resume` repeats the erasures.
+    for client in (each for each in clients if each.client_id in erased_ids):
+        clear_client_data(client)
+        client.erasure_floor_version = client.refused_upload = None
+    manifest.erasures |= dict.fromkeys(erased_ids, _ALL_ROWS)
+    manifest.omissions = list_lost_changes(manifest, names, rows)
+    has_new_erasures = bool(
+        erased_ids
+        or manifest.client_erasure_count != manifest.erasure_count
+        or (manifest.erasures and manifest.predecessor and manifest.predecessor.last_number)
+        or any(each.erasure_count != manifest.erasure_count for each in manifest.backlog_segments)
+    )
+    if has_new_erasures:
+        await adopt_inherited_segments(directory, manifest)
+        manifest.erasure_count = manifest.client_erasure_count = manifest.erasure_count + 1
+    # The last writer's unfinished step has this number too, so its objects are deleted below.
+    number = get_object_number(max(filter(is_manifest, names))) + 1
+    draft = _ErasureDraft(node, federation.name, directory, number, slots)
+    draft.manifest, manifest.backlog_segments, manifest.backlog_upload_id = manifest, [], 0
+    await draft.write_successor(federation, clients, has_new_erasures=has_new_erasures)
     if latest := await directory.select_manifest(names := await directory.list_names()):
         await directory.delete_unlisted_objects(latest, names)
-        if latest.predecessor and latest.predecessor.last_number and latest.erasure_count:
-            raise UnavailableError(
-                f"erased rows can stay in the damaged backup {directory.backup_id.format_name()} "
-                "until it expires"
-            )
-
-
-async def _write_successor(
-    draft: _ErasureDraft,
-    directory: BackupDirectory,
-    manifest: Manifest,
-    federation: Federation,
-    clients: list[ClientRow],
-) -> None:
-    draft.manifest, manifest.backlog_segments, manifest.backlog_upload_id = manifest, [], 0
-    manifest.erasure_count = manifest.client_erasure_count = manifest.erasure_count + 1
-    policy = CompactionPolicy(
-        federation.settings,
-        Retention(),
-        [],
-        0.0,
-        manifest.erasures,
-        manifest.erasure_count,
-        merges_segments=False,
-    )
-    try:
-        await draft.compact_segments(policy, math.inf)
-        manifest.client_names, manifest.client_row_count = [], len(clients)
-        for start in range(0, len(clients), ROWS_PER_PAGE):
-            rows = list(map(msgspec.msgpack.encode, clients[start : start + ROWS_PER_PAGE]))
-            manifest.client_names.append(await draft.write_value("clients", ClientPage(rows)))
-        names = manifest.list_object_names() - draft.deleted_names
-        await directory.check_objects(names - await directory.list_names())
-    except Exception:
-        await directory.delete_objects(draft.written_names)
-        raise
-    await directory.create_manifest(draft.number, manifest)
-
-
-def _lacks_erasure(federation: Federation, row: ClientRow) -> bool:
-    client, has_data = federation.clients.get(row.client_id), row.highest_sequence > row.erased_sequence
-    return bool(client and client.erased_time_ms > row.erased_time_ms and (has_data or row.model))
-
-
-def _erase_row(row: ClientRow) -> None:
-    """The credential and its times stay, so that `resume` repeats the erasure."""
-    row.erased_sequence, row.base_version = max(row.highest_sequence, 1), row.version + 1
-    row.used_sequences, row.erasure_base_version = (1, row.erased_sequence + 1), 0
-    row.upload, row.model, row.profile, row.has_erased_input = None, None, b"", False
-    row.replacements, row.replaced_upload_id, row.initial_versions = (), 0, ()
-    row.erasure_floor_version = row.refused_upload = None
+    if draft.read_error:
+        raise draft.read_error

@@ -132,7 +132,7 @@ class ObsoleteBackups:
         predecessor_index = manifest.predecessor.claim_index if manifest.predecessor else None
         self._kept_backups[backup_id] = None, predecessor_index
         if has_erasures:
-            await erase_clients(self._node, federation, directory, manifest, self._slots)
+            await erase_clients(self._node, federation, directory, manifest, names, self._slots)
         if read_error:
             raise read_error
         self._comparisons.pop(backup_id, None)
