@@ -74,21 +74,31 @@ def _check_copies(history: ReplacementHistory) -> Iterator[str]:
         if info.replacement.is_exact and (info.digest, info.lineage) != (source.digest, source.lineage):
             yield f"{info} differs from its source, {source}"
         is_subset = set(map(_get_key, info.lineage)) <= set(map(_get_key, source.lineage))
-        if not (is_subset or _is_unblended_upload(info, source)):
+        if not (is_subset or _is_unblended_upload(history, info, source)):
             yield f"{info} has an input that its source lacks: {source}"
 
 
-def _is_unblended_upload(info: ModelInfo, source: ModelInfo) -> bool:
-    """Whether a rollback has restored only an upload of the client that follows its source version."""
-    return (
-        bool(info.replacement and info.replacement.kind == "rollback")
-        and [entry.client_id for entry in info.lineage] == [info.client_id]
-        and all(
-            entry.sequence < info.lineage[0].sequence
-            for entry in source.lineage
-            if entry.client_id == info.client_id
-        )
+def _is_unblended_upload(history: ReplacementHistory, info: ModelInfo, source: ModelInfo) -> bool:
+    """Whether its only input is the client's latest upload at the rollback's point, which had no model."""
+    round_id = next(
+        (
+            each.round_id
+            for each in history.rollbacks
+            if each.client_id == info.client_id and info.version in each.versions
+        ),
+        0,
     )
+    uploads = [
+        (sync.sequence, sync.model.version)
+        for sync in history.syncs
+        if sync.client_id == info.client_id
+        and sync.model
+        and sync.model.receipt
+        and sync.model.receipt.round_id <= round_id
+    ]
+    sequence, version = max(uploads, default=(0, 0))
+    inputs = [(entry.client_id, entry.sequence) for entry in info.lineage]
+    return inputs == [(info.client_id, sequence)] and version > source.version
 
 
 def _check_rollbacks(history: ReplacementHistory) -> Iterator[str]:

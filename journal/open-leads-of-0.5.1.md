@@ -38,9 +38,7 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| After `resume --discard-training`, a restore of a later backup of the original history serves the discarded models, and prints that clients reload | Seen |
 | `resume` prints "so its clients reload" when only replaced versions are refused | Seen |
-| A rollback driver logs `rollback_failed` with a `KeyError`, since `CopyPlan.needs_profile` reads the live client. The rollbacks finished | Seen |
 
 ## Access and HTTP
 
@@ -75,5 +73,4 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | The `resume_federation` helpers of the tests and of the fault suite | A needless demand for `--take-over` or a training statement, since they always pass them |
 | `test_any_request_is_reached` | Too many refusals because nodes are down |
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
-| `_is_unblended_upload` in `faults/replacement_checker.py` | A rollback to an own upload that is not the latest one at the point |
 | The rehearsal tests | The 401 of an erased client, since a rehearsal answers real tokens with 503 |

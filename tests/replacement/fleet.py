@@ -54,3 +54,13 @@ def list_contents(models):
 
 def list_input_ids(model):
     return {entry.client_id for entry in model.lineage}
+
+
+def list_refusals(fleet):
+    def is_refused(client, model):
+        try:
+            return not client.sync(fleet.train(model))
+        except ModelReplacedError:
+            return True
+
+    return list(map(is_refused, fleet.clients, fleet.models))

@@ -112,3 +112,41 @@ def test_largest_sequence_is_an_input_of_exact_copies(cluster, name):
     assert not fleet.roll_back(to_round=round_id, on_progress=limit_duration()).inexact_count
     assert list_contents(fleet.read_models()) == list_contents(expected)
     assert np.array_equal(load(raw_client.send("GET", f"{path}/model").body)["w"], load(expected_body)["w"])
+
+
+SECOND_DRIVER_SCRIPT = """
+import sys, fedkin.cli
+from fedkin.server.replacement.driver import RollbackDriver
+
+run_step = RollbackDriver.run_step
+
+async def run_after_another_driver(driver):
+    copier = driver._copier
+    inspect_inputs, create_copy = copier.inspect_inputs, copier.create_copy
+
+    async def let_another_driver_copy_one(reader, plans):
+        await inspect_inputs(reader, plans)
+        other = RollbackDriver(driver._context, driver._runtime, copier._coordinator, reader)
+        await other._commit_copies(driver._found, [plans[0].source])
+
+    async def report_error(*arguments):
+        try:
+            return await create_copy(*arguments)
+        except Exception as error:
+            print("copy_failed", repr(error), file=sys.stderr, flush=True)
+            raise
+
+    copier.inspect_inputs, copier.create_copy = let_another_driver_copy_one, report_error
+    return await run_step(driver)
+
+RollbackDriver.run_step = run_after_another_driver
+fedkin.cli.main()
+"""
+
+
+def test_driver_that_another_one_overtakes_does_not_fail():
+    """Its plan needs no input for an unchanged client, until the other driver gives that one a version."""
+    with LocalCluster(1, node_command=[sys.executable, "-c", SECOND_DRIVER_SCRIPT]) as cluster:
+        fleet = Fleet(cluster, "chain", 2)
+        assert fleet.roll_back(to_round=fleet.run_rounds(2)).client_count == 2
+        assert "copy_failed" not in cluster.get_log_path(0).read_text()

@@ -18,8 +18,8 @@ from fedkin.server.replacement import scopes
 from fedkin.server.replacement.repetition import assign_clients
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.replacement.fleet import Fleet, list_contents
-from tests.transfer.commands import resume_federation, run_command
+from tests.replacement.fleet import Fleet, list_contents, list_refusals
+from tests.transfer.commands import resume_federation, run_command, suspend_federation
 
 
 def create_corrupt_backup(cluster, name, path):
@@ -44,11 +44,11 @@ def test_restore_repeats_a_later_rollback_once(has_archive, target, name, tmp_pa
     with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
         fleet, round_id, time_s, expected = create_corrupt_backup(cluster, name, tmp_path / "backup")
         fleet.roll_back(**{"to_round": round_id} if target == "round" else {"to": time_s})
-        corrupt_parameters = fleet.train(fleet.models[0])
+        corrupt_parameters, corrupt_version = fleet.train(fleet.models[0]), fleet.models[0].version
         for _ in range(2):
             assert "rolled back to" in restore_backup(cluster, name, tmp_path / "backup", *options)
             with pytest.raises(ModelReplacedError):
-                fleet.clients[0].sync(corrupt_parameters)
+                fleet.clients[0].sync(corrupt_parameters, base_version=corrupt_version)
             assert list_contents(fleet.read_models()) == list_contents(expected)
 
         fleet.run_rounds(2)
@@ -111,6 +111,28 @@ def test_repeated_rollback_selects_the_same_clients_among_those_enrolled_after_t
             client.sync(fleet.train(model))
         with pytest.raises(ModelReplacedError):
             fleet.clients[-3].sync(fleet.train(fleet.models[-3]))
+
+
+@pytest.mark.parametrize("has_archive", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True))])
+def test_resume_repeats_a_rollback_before_the_last_32_or_refuses(has_archive, name, tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        fleet, round_id, _, good_models = create_corrupt_backup(cluster, name, tmp_path / "backup")
+        fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+        for _ in range(MAX_LOGGED_ROLLBACK_COUNT + 2):
+            later_round_id = cluster.admin.get_phase(name).round_id
+            fleet.clients[1].sync(fleet.train(fleet.clients[1].get_model()))
+            assert fleet.roll_back(to_round=later_round_id, client_ids=["store-1"]).client_count == 1
+        run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+        if has_archive:
+            resume_federation(cluster, name)
+        else:
+            assert "last 32" in resume_federation(cluster, name, "--trust-credentials", exit_code=1)
+            fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+            resume_federation(cluster, name, "--trust-credentials", "--accept-missing")
+        assert list_refusals(fleet) == [True, True, False]
+        assert fleet.clients[0].get_model().digest == good_models[0].digest
+        suspend_federation(cluster, name)
+        resume_federation(cluster, name, *["--trust-credentials"] * (not has_archive))
 
 
 DELAYED_REPETITION_SCRIPT = """

@@ -4,19 +4,20 @@ import os
 import random
 import sys
 import time
+import zlib
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from fedkin import ConflictError, InvalidRequestError, ModelReplacedError
+from fedkin import ConflictError, InvalidRequestError
 from fedkin.client import transfer
 from fedkin.protocol.archive import TakeOverRequest
-from fedkin.protocol.rollback_log import LoggedRollback, merge_rollbacks
-from fedkin.server.replacement.scopes import add_versions, decode_scope, encode_scope
+from fedkin.protocol.rollback_log import LoggedRollback, decode_scope, merge_rollbacks
+from fedkin.server.replacement.scopes import add_versions, encode_scope
 from fedkin.testing import LocalCluster
-from tests.replacement.fleet import Fleet, list_contents
+from tests.replacement.fleet import Fleet, list_contents, list_refusals
 from tests.replacement.test_points import create_skewed_cluster, get_separated_time
 from tests.replacement.test_repetition import create_corrupt_backup, restore_backup
 from tests.transfer.commands import resume_federation, run_command
@@ -25,16 +26,6 @@ from tests.transfer.commands import resume_federation, run_command
 def add_client(cluster, fleet, client_id):
     fleet.clients.append(cluster.create_client(fleet.name, client_id))
     fleet.models.append(fleet.clients[-1].get_model())
-
-
-def list_refusals(fleet):
-    def is_refused(client, model):
-        try:
-            return not client.sync(fleet.train(model))
-        except ModelReplacedError:
-            return True
-
-    return list(map(is_refused, fleet.clients, fleet.models))
 
 
 @pytest.mark.parametrize("statement", ["--keep-training", "--discard-training", "rollback"])
@@ -87,6 +78,66 @@ def test_rollback_to_a_point_after_the_backup_still_refuses(level, client_ids, t
         restore_backup(cluster, "chain", tmp_path / "backup")
         assert list_refusals(fleet) == [True, level == 1, not client_ids]
         assert fleet.clients[0].get_model().digest == expected.digest
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_repeated_rollback_keeps_the_training_after_the_original(has_archive, tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        fleet, round_id, _, expected = create_corrupt_backup(cluster, "chain", tmp_path / "backup")
+        fleet.roll_back(to_round=round_id)
+        later_round_id = fleet.run_rounds(2, indexes=[1, 2])
+        fleet.run_rounds(1, is_corrupt=True, indexes=[2])
+        fleet.roll_back(to_round=later_round_id, client_ids=["store-2"])
+        options = ["--trust-credentials"] * (not has_archive)
+        restore_backup(cluster, "chain", tmp_path / "backup", "--keep-training", *options)
+        version = cluster.admin.get_client_status("chain", "store-1").version
+        assert cluster.admin.get_lineage("chain", "store-1", version).digest == expected[1].digest
+        assert list_refusals(fleet) == [True, False, True]
+        restore_backup(cluster, "chain", tmp_path / "backup", "--discard-training", *options)
+        assert list_refusals(fleet) == [True] * 3
+
+
+@pytest.mark.parametrize("has_later_rollback", [False, True])
+def test_discarded_models_do_not_return_with_a_later_backup(cluster, name, tmp_path, has_later_rollback):
+    fleet = Fleet(cluster, name, 2)
+    fleet.run_rounds(2)
+    expected = list_contents(fleet.models)
+    run_command(cluster, "federation", "backup", name, tmp_path / "first")
+    add_client(cluster, fleet, "later")
+    round_id = fleet.run_rounds(2, is_corrupt=True)
+    run_command(cluster, "federation", "backup", name, tmp_path / "second")
+    if has_later_rollback:
+        fleet.run_rounds(1, is_corrupt=True)
+        fleet.roll_back(to_round=round_id)
+    run_command(cluster, "federation", "restore", tmp_path / "first", "--replace")
+    fleet.roll_back(to=time.time())
+    resume_federation(cluster, name)
+    restore_backup(cluster, name, tmp_path / "second")
+    assert list_refusals(fleet) == [True] * 3
+    *models, later = fleet.read_models()
+    assert list_contents(models) == expected and not later.lineage
+    assert cluster.admin.get_phase(name).phase == "active"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any rollback counts as a discard")
+def test_late_discard_fails_also_after_another_rollback(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 2)
+    fleet.run_rounds(1)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    restore_backup(cluster, name, tmp_path / "backup", "--keep-training")
+    round_id = fleet.run_rounds(1)
+    for client_ids in (["store-0"], None):
+        fleet.run_rounds(2)
+        fleet.roll_back(to_round=round_id, client_ids=client_ids)
+        assert "discarded no" in resume_federation(cluster, name, "--discard-training", exit_code=1)
+
+
+def test_dry_run_accepts_the_mask_of_clients_that_are_not_added_yet(cluster, name):
+    Fleet(cluster, name, 1)
+    cluster.admin.suspend_federation(name)
+    entry = LoggedRollback("id", 1, 0, 0, None, False, zlib.compress(random.Random(0).randbytes(10_000)))
+    request = TakeOverRequest(cluster.admin.get_phase(name).generation, rollback_log=[entry], is_dry_run=True)
+    assert cluster.admin.take_over_federation(name, request).status.phase == "suspended"
 
 
 def test_rollback_after_a_move_is_repeated_whatever_the_backups_clock_said(tmp_path):

@@ -267,7 +267,7 @@ class RollbackLogRecord(_Record, frozen=True):
     history: HistoryKey
     logged: LoggedRollback
     min_base_versions: list[tuple[Counter, Counter]] = []
-    """From level 2: client indexes, each with the version that this rollback had given it."""
+    """From level 2: client indexes, each with the version from which its training is valid."""
 
 
 class CopiedModelsRecord(_Record, frozen=True):

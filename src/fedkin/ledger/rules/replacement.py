@@ -91,8 +91,10 @@ def apply_rollback_log(state: LedgerState, changes: Changes, record: RollbackLog
         versions = record.min_base_versions if state.cluster.level >= 2 else []
         if any(index >= len(clients) or version > clients[index].version for index, version in versions):
             raise ValueError("min_base_versions has an unknown client, or a version above the client's")
+        job = federation.lifecycle.rollback  # A repetition is not logged, and refuses more than its original.
+        may_lower = job and not job.pending_count and all(each.request_id != job.request_id for each in log)
         for index, version in versions:
-            if version > (client := clients[index]).min_base_version:
+            if version > (client := clients[index]).min_base_version or may_lower:
                 client.min_base_version, client.has_unread_rollback = version, True
                 changes.mark_client_changed(federation, client, state.cluster.position)
         _log_rollback(state, federation, logged)

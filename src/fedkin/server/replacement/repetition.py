@@ -2,19 +2,30 @@
 
 import asyncio
 import functools
+import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.ledger.records import RollbackLogRecord
 from fedkin.ledger.state import Client, Federation
-from fedkin.protocol.archive import TakeOverRequest
+from fedkin.object_store import ObjectStoreError
+from fedkin.protocol.archive import ControlRecord, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, ExpiredError, InvalidRequestError, UnavailableError
 from fedkin.protocol.replacement import RollbackRequest, RollbackTarget
-from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks, merge_rollbacks
+from fedkin.protocol.rollback_log import (
+    MAX_LOGGED_ROLLBACK_COUNT,
+    LoggedRollback,
+    decode_scope,
+    has_discarded_training,
+    has_dropped_rollbacks,
+    list_missing_rollbacks,
+    sort_rollbacks,
+)
+from fedkin.server.archive.objects import ArchiveObjects
 from fedkin.server.operations.admin import AdminService
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.replacement import scopes
@@ -33,18 +44,26 @@ class RollbackRepeater:
         self._rollbacks = RollbackService(context, admin)
 
     def check_request(
-        self, federation: Federation, archived: list[LoggedRollback], request: TakeOverRequest
+        self, federation: Federation, archived_logs: list[list[LoggedRollback]], request: TakeOverRequest
     ) -> None:
         """Raise, before anything is changed, what `prepare_models` would for the present clients."""
-        _check_log(federation, request.rollback_log)
-        missing = list_missing_rollbacks(federation.lifecycle.rollback_log, archived, request.rollback_log)
+        if not request.is_dry_run:  # Its sender has not added the clients that a mask can have.
+            _check_log(federation, request.rollback_log)
+        logs = [*archived_logs, request.rollback_log]
+        if _lacks_rollbacks(federation, logs) and not (request.accepts_missing or request.skips_rollbacks):
+            raise ConflictError(
+                f"federation {federation.name!r} stays suspended, because only the last "
+                f"{MAX_LOGGED_ROLLBACK_COUNT} rollbacks since its backup are known: restore a later backup, "
+                "or repeat the earlier ones with 'fedkin federation rollback' and pass --accept-missing"
+            )
+        missing = list_missing_rollbacks(federation.lifecycle.rollback_log, *logs)
         if not federation.lifecycle.pending_rollback:
             self._plan_steps(federation, missing, request)
 
     async def prepare_models(
         self,
         federation: Federation,
-        archived: list[LoggedRollback],
+        archived_logs: list[list[LoggedRollback]],
         request: TakeOverRequest,
         precondition: Precondition,
     ) -> None:
@@ -52,7 +71,9 @@ class RollbackRepeater:
 
         Raises `UnavailableError` while a rollback is unfinished. Another call continues.
         """
-        missing = list_missing_rollbacks(federation.lifecycle.rollback_log, archived, request.rollback_log)
+        missing = list_missing_rollbacks(
+            federation.lifecycle.rollback_log, *archived_logs, request.rollback_log
+        )
         if missing or request.discards_training or self._has_discarded_training(federation):
             await self._wait_for_completion(federation.name)
         steps, versions = self._plan_steps(federation, missing, request)
@@ -61,11 +82,18 @@ class RollbackRepeater:
                 await self._roll_back(federation, target, clients, precondition, rollback.allows_expired)
             else:
                 await self._refuse_training(federation, clients, precondition)
+        kept_versions = self._find_kept_versions(federation, missing, request) if versions else {}
         # One record for each, since together they may exceed an entry.
         for rollback in reversed(missing):  # An interruption must not leave an undone rollback as the last.
-            history, min_base_versions = federation.lifecycle.history_key, versions.get(rollback, {})
+            min_base_versions = [
+                (index, kept_versions.get(index, version))
+                for index, version in versions.get(rollback, {}).items()
+                if index in kept_versions or version > federation.clients_by_index[index].min_base_version
+            ]
             await self._admin.commit_record(
-                RollbackLogRecord(federation.name, history, rollback, list(min_base_versions.items()))
+                RollbackLogRecord(
+                    federation.name, federation.lifecycle.history_key, rollback, min_base_versions
+                )
             )
         if self._has_discarded_training(federation):  # Clients have been enrolled since.
             await self._refuse_training(federation, federation.clients_by_index, precondition)
@@ -87,11 +115,34 @@ class RollbackRepeater:
             )
         return steps, versions
 
+    def _find_kept_versions(
+        self, federation: Federation, missing: list[LoggedRollback], request: TakeOverRequest
+    ) -> dict[int, int]:
+        """Return by index the version of each client's last rollback, if the training since then is kept."""
+        is_kept = request.discards_training is False or not (
+            request.discards_training or _has_replaced_state(federation)
+        )
+        if not is_kept or self._has_discarded_training(federation):
+            return {}
+        lifecycle, last_versions = federation.lifecycle, dict[int, float]()
+        round_id, _ = lifecycle.restore_point or (0, 0.0)
+        for rollback in (
+            *missing,
+            *(each for each in lifecycle.rollback_log if each.start_round_id > round_id),
+        ):
+            versions = scopes.find_versions(federation, rollback)
+            for index in np.flatnonzero(scopes.select_clients(federation, rollback)).tolist():
+                last_versions[index] = max(last_versions.get(index, 0), versions.get(index, math.inf))
+        return {
+            index: int(version)
+            for index, version in last_versions.items()
+            if (mark := federation.clients_by_index[index].restore_mark) and mark.version < version < math.inf
+        }
+
     def _has_discarded_training(self, federation: Federation) -> bool:
         """Whether all clients were rolled back during the present suspension."""
         history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
-        log = (each for each in federation.lifecycle.rollback_log if each.history_id == history_id)
-        return any((scope := scopes.decode_scope(each)[1]) and scope.covers_all for each in log)
+        return has_discarded_training(federation.lifecycle.rollback_log, history_id)
 
     def _get_present(self, federation: Federation) -> RollbackTarget:
         return RollbackTarget(federation.get_round_id(self._context.state.cluster.position))
@@ -145,24 +196,52 @@ class RollbackRepeater:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
+async def read_archived_logs(
+    objects: ArchiveObjects, federation: Federation, head: ControlRecord
+) -> list[list[LoggedRollback]]:
+    """Return the log of `head`, and earlier ones as far back as the restored state. Each has a fixed size."""
+    logs = [head.rollback_log]
+    if _lacks_rollbacks(federation, logs):
+        try:
+            async for record in objects.iterate_records(head.federation, head.origin_id):
+                if record.rollback_log != logs[-1]:
+                    logs.append(record.rollback_log)
+                    if not _lacks_rollbacks(federation, logs):
+                        break
+        except ObjectStoreError as error:
+            raise UnavailableError(f"the earlier rollbacks in the archive are unreadable: {error}") from error
+    return logs
+
+
+def _lacks_rollbacks(federation: Federation, logs: list[list[LoggedRollback]]) -> bool:
+    round_id, _ = federation.lifecycle.restore_point or (0, 0.0)
+    times_ms = (each.time_ms for each in federation.lifecycle.rollback_log if each.start_round_id <= round_id)
+    return has_dropped_rollbacks(logs, max(times_ms, default=-1))
+
+
 def assign_clients(
     present: list[LoggedRollback],
     missing: list[LoggedRollback],
     select_clients: Callable[[LoggedRollback], NDArray[np.bool_]],
+    targets: Mapping[LoggedRollback, RollbackTarget | None] = {},
 ) -> list[tuple[LoggedRollback, list[int]]]:
     """Return those of `missing` that decide a client's model, each with the indexes of those clients.
 
-    A rollback to a point before an earlier rollback undoes that one, so the log is read backward.
+    A rollback to a point before an earlier rollback undoes that one, so the log is read backward. Of the
+    others, the one with the earliest of `targets` decides.
     """
     if not missing:
         return []
     choices = np.full(len(select_clients(missing[0])), -1)
     kept_times_ms = np.full(len(choices), np.iinfo(np.int64).max)
-    for rollback in reversed(merge_rollbacks(present, missing)):
+    kept_round_ids = kept_times_ms.copy()
+    for rollback in reversed(sort_rollbacks(present, missing)):
         is_affected = select_clients(rollback) & (rollback.time_ms <= kept_times_ms)
         kept_times_ms[is_affected] = rollback.point_time_ms
         if rollback in missing:
-            choices[is_affected] = missing.index(rollback)
+            round_id = rollback.kept_round_id if targets.get(rollback) else np.iinfo(np.int64).max
+            is_affected &= round_id <= kept_round_ids
+            choices[is_affected], kept_round_ids[is_affected] = missing.index(rollback), round_id
     return [
         (rollback, indexes)
         for index, rollback in enumerate(missing)
@@ -184,9 +263,11 @@ def _plan_repetitions(
         for index in np.flatnonzero(select_clients(each)).tolist()
         if index not in versions.get(each, ())
     }
-    steps = []
-    for rollback, indexes in assign_clients(federation.lifecycle.rollback_log, missing, select_clients):
-        target = _find_target(federation, rollback)
+    steps, targets = [], {each: _find_target(federation, each) for each in missing}
+    for rollback, indexes in assign_clients(
+        federation.lifecycle.rollback_log, missing, select_clients, targets
+    ):
+        target = targets[rollback]
         clients = [federation.clients_by_index[each] for each in indexes if target or each in unknown_indexes]
         steps.append((rollback, target, clients))
     return steps
@@ -203,7 +284,7 @@ def _find_target(federation: Federation, rollback: LoggedRollback) -> RollbackTa
 
     Rounds decide. Times can only add a repetition, as for a rollback on another branch of the history.
     """
-    round_id, (_, scope) = scopes.find_replaced_round(federation, rollback), scopes.decode_scope(rollback)
+    round_id, (_, scope) = scopes.find_replaced_round(federation, rollback), decode_scope(rollback)
     if round_id is not None and scope:
         return RollbackTarget(round_id)
     restored_round_id, restored_time_s = federation.lifecycle.restore_point or (0, 0.0)
@@ -215,12 +296,15 @@ def _find_target(federation: Federation, rollback: LoggedRollback) -> RollbackTa
     return RollbackTarget(rollback.point_round_id)
 
 
+def _has_replaced_state(federation: Federation) -> bool:
+    return federation.lifecycle.is_replacement and federation.lifecycle.generation == 1
+
+
 def _check_training_statement(federation: Federation, request: TakeOverRequest, indexes: set[int]) -> None:
     """Repairing damage and undoing training need opposite answers. `indexes` are refused in any case."""
     lifecycle = federation.lifecycle
-    has_replaced = lifecycle.is_replacement and lifecycle.generation == 1
     if (
-        has_replaced
+        _has_replaced_state(federation)
         and request.discards_training is None
         and not (request.is_rehearsal or lifecycle.is_rehearsal)
         and not all(

@@ -144,7 +144,10 @@ class RollbackService:
     ) -> LoggedRollback:
         log, point_time_ms = federation.lifecycle.rollback_log, point.time_ms
         time_ms = max([get_time_ms(), *(each.time_ms + 1 for each in log)])
-        if request.target.round_id is not None and _is_restored_state(federation, point.round_id):
+        is_restored_state, kept_round_id = _is_restored_state(federation, point.round_id), point.round_id
+        if is_restored_state and (restore_point := federation.lifecycle.restore_point):
+            kept_round_id = restore_point[0]  # A later backup of the original history has this round too.
+        if request.target.round_id is not None and is_restored_state:
             point_time_ms = time_ms  # It undoes none of the rollbacks that the backup lacks.
         elif request.target.round_id is not None:
             uploads = await asyncio.to_thread(
@@ -164,7 +167,7 @@ class RollbackService:
             request.allows_expired,
             encode_scope(federation, client_mask, request.target.client_ids),
             request.history_id,
-            point.round_id,
+            kept_round_id,
         )
 
     async def _create_plan(

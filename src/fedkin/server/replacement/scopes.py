@@ -10,8 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedkin.ledger.state import Client, Federation
-from fedkin.protocol.errors import ConflictError
-from fedkin.protocol.rollback_log import LoggedRollback
+from fedkin.protocol.rollback_log import LoggedRollback, RollbackScope, decode_scope
 from fedkin.protocol.schema import compute_digest
 from fedkin.protocol.transfer import ExportSummary, get_backup_history_id
 
@@ -23,22 +22,6 @@ _MAX_VERSION_COUNT = 50_000
 _MAX_VERSION_BYTES = 96 * 2**10
 _MAX_LOG_BYTES = 192 * 2**10
 """No versions are added beyond it. The whole log is in one ledger entry, and two logs in one request."""
-
-
-class RollbackScope(msgspec.Struct, frozen=True, array_like=True):
-    """It follows the zlib stream of `LoggedRollback.compressed_mask`, where release 0.5.0 ignores it."""
-
-    covers_all: bool
-    id_hashes: bytes
-    """Of the listed clients, or empty."""
-    client_count: int
-    order_digest: str
-    """Of the ids of all clients, which shows whether the mask's indexes mean the same ones."""
-    restored_round_id: int | None
-    counter_floor: int
-    """These two identify the last restore, at which the history may have branched."""
-    compressed_versions: bytes = b""
-    """The new versions of the mask's clients as int64, by byte plane. They are added after the fence."""
 
 
 def encode_scope(federation: Federation, client_mask: bytes, client_ids: list[str] | None) -> bytes:
@@ -73,19 +56,6 @@ def add_versions(
     return replace(rollback, compressed_mask=zlib.compress(mask) + suffix)
 
 
-def decode_scope(rollback: LoggedRollback) -> tuple[bytes, RollbackScope | None]:
-    """Return the mask, and the scope unless release 0.5.0 has logged the rollback."""
-    stream = zlib.decompressobj()
-    try:
-        mask = stream.decompress(rollback.compressed_mask, 2**20)
-        suffix = stream.unused_data
-        return mask, msgspec.msgpack.decode(suffix, type=RollbackScope) if suffix else None
-    except (zlib.error, msgspec.DecodeError) as error:
-        raise ConflictError(
-            f"compressed_mask of the rollback {rollback.request_id!r} is damaged: pass --skip-rollbacks"
-        ) from error
-
-
 def get_max_mask_bytes(federation: Federation) -> int:
     """Return the limit of `LoggedRollback.compressed_mask`."""
     count = len(federation.clients)
@@ -106,6 +76,9 @@ def select_clients(federation: Federation, rollback: LoggedRollback) -> NDArray[
         is_covered[[each.index for each in list_earlier_clients(federation)]] = any(decode_scope(rollback)[0])
     else:
         is_covered[list(offsets)] = True
+        scope, summary = decode_scope(rollback)[1], _find_restored_summary(federation)
+        if scope and summary and scope.covers_all:  # A backup from another branch can have further clients.
+            is_covered[scope.client_count : summary.client_count] = True
     return is_covered
 
 
@@ -155,13 +128,13 @@ def find_replaced_round(federation: Federation, rollback: LoggedRollback) -> int
         return None
     rollback_branch = math.inf if scope.restored_round_id is None else scope.restored_round_id
     if not summary:  # The restore of a disk has overwritten the earlier branch.
-        is_shared = round_id < rollback_branch or scope.counter_floor == lifecycle.counter_floor
+        is_shared = round_id <= rollback_branch or scope.counter_floor == lifecycle.counter_floor
         return round_id if is_shared else None
     backup_branch = summary.restore_point[0] if summary.restore_point else math.inf
     # A side that was restored after the round may descend from the other side's branch.
     is_shared = (
         scope.counter_floor == summary.counter_floor
-        or round_id < min(rollback_branch, backup_branch)
+        or round_id <= min(rollback_branch, backup_branch)
         or round_id < max(rollback_branch, backup_branch) < math.inf
     )
     return round_id if is_shared else None

@@ -34,7 +34,7 @@ from fedkin.server.archive.owners import OwnerMonitor, find_other_owner
 from fedkin.server.archive.writer import read_progress
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition, check_generation
-from fedkin.server.replacement.repetition import RollbackRepeater
+from fedkin.server.replacement.repetition import RollbackRepeater, read_archived_logs
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import (
     compute_counter_floor,
@@ -179,8 +179,11 @@ class TakeOverService:
             raise PermissionDeniedError("share and max_storage_bytes need an owner of the whole cluster")
         if later_settings != settings:
             validate_settings(later_settings)
-        archived_rollbacks = plan.head.rollback_log if plan.head else []
-        self._repeater.check_request(federation, archived_rollbacks, request)
+        archiver, head = self._node.archive.archiver, plan.head
+        archived_logs = (
+            await read_archived_logs(archiver.objects, federation, head) if archiver and head else []
+        )
+        self._repeater.check_request(federation, archived_logs, request)
         if request.is_dry_run:
             return
         skipped_ids = set(request.skipped_erasure_ids)
@@ -195,7 +198,7 @@ class TakeOverService:
             await self._node.admin.commit_record(
                 SettingsRecord(name, settings_generation, later_settings, federation.lifecycle.history_key)
             )
-        await self._repeater.prepare_models(federation, archived_rollbacks, request, precondition)
+        await self._repeater.prepare_models(federation, archived_logs, request, precondition)
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
         lifecycle = self._get_suspended_federation(name, precondition).lifecycle
