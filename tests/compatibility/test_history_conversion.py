@@ -17,7 +17,6 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import create_attempt_id
 from fedkin.ledger.state import ClientRow, Model, Upload
 from fedkin.migrations.database import history_conversion as conversion
-from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from tests.ledger.records import LedgerDriver, create_blend
@@ -156,20 +155,26 @@ def test_invalid_digests_that_a_release_has_imported_become_zeros(tmp_path, dige
     assert not replica.database.history.store.view.earlier_history
 
 
-def test_model_with_too_many_neighbors_is_a_clear_error_and_changes_nothing(tmp_path):
+def test_stored_model_with_too_many_neighbors_is_rebuilt_above_its_version(tmp_path):
     path = extract_ledger("0.4.0", tmp_path)
     client = next(each for each in read_rows(path, f"clients {CURRENT}", ClientRow) if each.model)
     client.model = replace(client.model, blend=create_blend([1] * 257))
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         query = "UPDATE clients SET data = ? WHERE federation = ? AND client_index = ?"
         connection.execute(query, (encode_row(client), client.model.federation, client.index))
-    with pytest.raises(ConfigurationError, match=f"client '{client.client_id}' .* has 257 neighbors"):
-        open_replica(path, 1)
-    assert client in read_rows(path, f"clients {CURRENT}", ClientRow)
+    converted = open_replica(path, 1).state.federations[client.model.federation].clients[client.client_id]
+    assert converted.needs_model and converted.version > client.version
+    assert (converted.upload, converted.token_hash) == (client.upload, client.token_hash)
+    assert not converted.is_initial_version(client.version) and not converted.is_version_erased(
+        client.version
+    )
 
 
+@pytest.mark.parametrize("neighbor_count", [0, 257])
 @pytest.mark.parametrize(("format_version", "verdict"), [(6, Verdict.APPLIED), (7, Verdict.INVALID)])
-def test_invalid_digest_in_a_released_log_entry_is_applied_as_by_its_release(format_version, verdict):
+def test_invalid_digest_in_a_released_log_entry_is_applied_as_by_its_release(
+    format_version, verdict, neighbor_count
+):
     driver, attempt_id, tensors = LedgerDriver(1), create_attempt_id(0), [TensorSpec("w", "F32", (2,))]
     driver.apply(records.InitialChunkRecord(attempt_id, 0, bytes(8)))
     driver.apply(
@@ -178,12 +183,15 @@ def test_invalid_digest_in_a_released_log_entry_is_applied_as_by_its_release(for
         )
     )
     upload = replace(driver.create_upload("a", 1, federation="g"), digest="invalid", attempt_id=b"")
-    model = Model("g", "a", 1, 1, 1, replace(create_blend([]), digest="invalid"))
+    model = Model("g", "a", 1, 1, 1, replace(create_blend([1] * neighbor_count), digest="invalid"))
     client = ClientRow("a", 0, "hash", 1, (1, 2), None, model, b"", 1)
     for record in (
         records.ImportUploadsRecord("g", 0, [records.ImportedUpload(1, 1, 1, upload)]),
         records.ImportRowsRecord("g", [msgspec.msgpack.encode(model)], [msgspec.msgpack.encode(client)]),
     ):
         assert driver.machine.apply(driver.cluster.position + 1, record, format_version).verdict is verdict
-    digests = [each.model.blend.digest for each in driver.machine.state.federations["g"].clients_by_index]
-    assert digests == ["0" * 64] * (verdict is Verdict.APPLIED)
+    clients = driver.machine.state.federations["g"].clients_by_index
+    expected = (2, None) if neighbor_count else (1, "0" * 64)
+    assert [(each.version, each.model and each.model.blend.digest) for each in clients] == [expected] * (
+        verdict is Verdict.APPLIED
+    )

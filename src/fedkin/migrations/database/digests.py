@@ -1,4 +1,4 @@
-"""Releases up to 0.4.0 imported any text as a digest from a malformed backup, and no column can store it."""
+"""Up to 0.4.0, an import accepted any digest and neighbor count, also those that no row can store."""
 
 import re
 from contextlib import suppress
@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedkin.ledger.records import ImportRowsRecord, ImportUploadsRecord, Record, UploadRecord
+from fedkin.ledger.row_types import MAX_NEIGHBOR_COUNT
 from fedkin.ledger.state import ClientRow, Model, Upload
 
 _VALID_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
@@ -29,12 +30,20 @@ def normalize_model_digest(model: Model) -> Model:
     return replace(model, blend=replace(model.blend, digest=_ZERO_DIGEST))
 
 
-def normalize_client_digests(row: ClientRow) -> ClientRow:
+def normalize_client_row(row: ClientRow) -> ClientRow:
+    """A model with too many neighbors is dropped, so the next read builds one from the latest upload."""
+    if row.model and _has_excess_neighbors(row.model):
+        versions = {"base_version": row.version + 1, "erasure_base_version": row.first_unerased_version}
+        row = replace(row, model=None, has_erased_input=False, **versions)
     return replace(
         row,
         upload=row.upload and normalize_upload_digest(row.upload),
         model=row.model and normalize_model_digest(row.model),
     )
+
+
+def _has_excess_neighbors(model: Model) -> bool:
+    return len(model.blend.neighbor_upload_ids) // 8 > MAX_NEIGHBOR_COUNT
 
 
 def normalize_record_digests(record: Record, format_version: int) -> Record:
@@ -46,12 +55,10 @@ def normalize_record_digests(record: Record, format_version: int) -> Record:
         return replace(record, uploads=uploads)
     if isinstance(record, ImportRowsRecord):
         with suppress(msgspec.DecodeError, UnicodeError, RecursionError):  # Its rule rejects it.
-            models = (
-                normalize_model_digest(msgspec.msgpack.decode(row, type=Model)) for row in record.models
-            )
+            decoded = (msgspec.msgpack.decode(row, type=Model) for row in record.models)
+            models = (normalize_model_digest(each) for each in decoded if not _has_excess_neighbors(each))
             clients = (
-                normalize_client_digests(msgspec.msgpack.decode(row, type=ClientRow))
-                for row in record.clients
+                normalize_client_row(msgspec.msgpack.decode(row, type=ClientRow)) for row in record.clients
             )
             encode = msgspec.msgpack.encode
             return replace(record, models=list(map(encode, models)), clients=list(map(encode, clients)))

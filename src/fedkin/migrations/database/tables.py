@@ -13,10 +13,8 @@ from fedkin.ledger.database.tables import (
     ClusterRow,
     FederationRow,
 )
-from fedkin.ledger.row_types import MAX_NEIGHBOR_COUNT
 from fedkin.ledger.state import ClientRow
-from fedkin.migrations.database.digests import normalize_client_digests
-from fedkin.protocol.errors import ConfigurationError
+from fedkin.migrations.database.digests import normalize_client_row
 from fedkin.protocol.transfer import MAX_COUNTER
 
 RELEASED_SCHEMA = """
@@ -55,22 +53,12 @@ def _convert_state_tables(writer: sqlite3.Connection) -> None:
     for federation in read_federations(writer):
         for (data,) in writer.execute(query, (federation.name,)):
             if (row := decode_row("clients", data, ClientRow)).index == len(federation.clients):
-                _check_neighbor_count(federation.name, row)
-                federation.add_client(row.client_id).set_row(normalize_client_digests(row))
+                federation.add_client(row.client_id).set_row(normalize_client_row(row))
         for start in range(0, len(federation.clients), ROWS_PER_TRANSACTION):
             copies = copy_clients(federation.clients_by_index[start : start + ROWS_PER_TRANSACTION])
             write_clients(writer, copies, {federation.federation_id})
     for table in tables:
         writer.execute(f"DROP TABLE released_{table}")
-
-
-def _check_neighbor_count(name: str, row: ClientRow) -> None:
-    """Releases up to 0.4.0 imported any number from a malformed backup."""
-    if row.model and (count := len(row.model.blend.neighbor_upload_ids) // 8) > MAX_NEIGHBOR_COUNT:
-        raise ConfigurationError(
-            f"the model of client {row.client_id!r} in federation {name!r} has {count} neighbors; the limit "
-            f"is {MAX_NEIGHBOR_COUNT}. Start the previous release, and let that client sync or erase it"
-        )
 
 
 def _discard_inconsistent_imports(writer: sqlite3.Connection) -> None:
