@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import shutil
 import socket
 import subprocess
 import sys
@@ -154,3 +155,22 @@ def test_node_without_space_blocks_a_resize_until_it_is_cancelled(tmp_path, reso
         wait_until(lambda: not list(tmp_path.glob("node-0/data/etcd-*")), "the target's log is deleted")
         fleet.sync_all()
         fleet.audit_models()
+
+
+def test_resize_that_would_make_a_loss_final_is_refused_until_the_disk_returns(tmp_path, resources):
+    port = reserve_first_port(resources, 7)
+    addresses = [f"127.0.0.1:{port + 4 * index}" for index in range(7)]
+    with LocalCluster(1, directory=tmp_path, first_port=port) as cluster:
+        Fleet(cluster).sync_all()
+        cluster.stop_node(0)
+        disk = (path := cluster.get_data_directory(0) / "segments").rename(tmp_path / "disk")
+        cluster.start_node(0)
+        arguments = ["resize", "--directory", tmp_path, "--no-wait"]
+        assert "uploads are lost" in run_command(*arguments, *addresses, exit_code=1)
+        for accepted in (addresses[:5], [*addresses, "--accept-missing"]):
+            run_command(*arguments, *accepted)
+            run_command("resize", "--directory", tmp_path, "--cancel")
+        cluster.stop_node(0)
+        shutil.copytree(disk, path, dirs_exist_ok=True)
+        cluster.start_node(0)
+        run_command(*arguments, *addresses)

@@ -14,6 +14,7 @@ from fedkin.cluster.config import load_config
 from fedkin.cluster.predecessor import NO_ARCHIVE_FILE_NAME
 from fedkin.cluster.provision import ClusterDirectory, write_secret
 from fedkin.cluster.resize_targets import get_http_address, plan_members
+from fedkin.ledger.placement.configuration import create_configuration
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.members import Member
 from fedkin.protocol.resize import ResizeRequest, ResizeStatus
@@ -37,8 +38,19 @@ _COUNT_INTERVAL_S = 5.0
     is_flag=True,
     help="State, as in 'cluster init', that the cluster runs without an archive. It grows only after that.",
 )
+@click.option(
+    "--accept-missing",
+    "accepts_missing",
+    is_flag=True,
+    help="State that no disk with lost uploads will return. A shrink or a new layout makes their loss final.",
+)
 def resize_cluster(
-    addresses: tuple[str, ...], directory: Path, should_cancel: bool, is_detached: bool, has_no_archive: bool
+    addresses: tuple[str, ...],
+    directory: Path,
+    should_cancel: bool,
+    is_detached: bool,
+    has_no_archive: bool,
+    accepts_missing: bool,
 ) -> None:
     """Add, remove or replace nodes while the cluster serves.
 
@@ -56,7 +68,7 @@ def resize_cluster(
         write_secret(files.path / NO_ARCHIVE_FILE_NAME, b"")
     while True:
         with AdminClient.from_file(files.admin_path) as admin:
-            if not (status := _begin_resize(admin, files, requested)).step:
+            if not (status := _begin_resize(admin, files, requested, accepts_missing)).step:
                 break
             _print_new_nodes(files, status)
             if is_detached:
@@ -87,7 +99,9 @@ def describe_resize(status: ResizeStatus) -> list[str]:
     return lines
 
 
-def _begin_resize(admin: AdminClient, files: ClusterDirectory, requested: list[Member]) -> ResizeStatus:
+def _begin_resize(
+    admin: AdminClient, files: ClusterDirectory, requested: list[Member], accepts_missing: bool
+) -> ResizeStatus:
     """Return a status without a step if the cluster has the `requested` nodes."""
     status = admin.get_resize_status()
     if status.step:
@@ -116,8 +130,19 @@ def _begin_resize(admin: AdminClient, files: ClusterDirectory, requested: list[M
             "the cluster has no archive. After a growth, a minority on snapshots from before it can then "
             "acknowledge uploads that are lost. Run 'fedkin cluster archive set', or add --no-archive"
         )
+    lost_count = max(node.lost_upload_count for node in cluster_status.nodes)
+    if lost_count and not accepts_missing and not _can_read_old_disks(status.members, members):
+        raise click.ClickException(
+            f"at least {lost_count:,} uploads are lost, and after this resize no earlier disk could bring "
+            "them back. Start the nodes on such disks first, or add --accept-missing"
+        )
     _verify_load_balancer(files, status.members, members)
     return admin.begin_resize(ResizeRequest(generation, members))
+
+
+def _can_read_old_disks(current: list[Member], members: list[Member]) -> bool:
+    source, target = create_configuration(current), create_configuration(members)
+    return len(members) >= len(current) and source.has_same_layout(target)
 
 
 def _verify_load_balancer(files: ClusterDirectory, current: list[Member], members: list[Member]) -> None:

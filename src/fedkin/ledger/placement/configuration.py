@@ -38,6 +38,11 @@ class Configuration(msgspec.Struct, frozen=True):
     def grid(self) -> Grid:
         return get_grid(len(self.slice_by_node), self.slice_by_node)
 
+    def has_same_layout(self, other: "Configuration") -> bool:
+        """Whether a node has the same fragments in both."""
+        has_full_copies = self.grid.slice_count == other.grid.slice_count == 1
+        return has_full_copies or self.slice_by_node == other.slice_by_node
+
     def has_machine(self, node: int, first_generation: int) -> bool:
         """Whether `node` is a member, and runs on the machine with that `Member.first_generation`."""
         return node < self.node_count and first_generation == (

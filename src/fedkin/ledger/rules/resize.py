@@ -159,8 +159,7 @@ def drop_removed_nodes(cluster: ClusterState) -> None:
 
 def _choose_tag(cluster: ClusterState, target: Configuration) -> int:
     source = cluster.configuration
-    has_full_copies = source.grid.slice_count == target.grid.slice_count == 1
-    if has_full_copies or source.slice_by_node == target.slice_by_node:
+    if source.has_same_layout(target):
         return source.layout_tag
     tag = get_next_layout_tag(cluster.last_layout_tag)
     return (
