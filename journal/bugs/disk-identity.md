@@ -14,7 +14,7 @@ the status exited with 0.
 **Rejected.** Refusing a later machine of the same node too. A node that was down during a shrink and is added again, and a cancelled replacement with the last copies of uploads, both need
 their old directory. Writing the identity at the start: a start with a replacement's file by mistake would then lock the right file out, so it is written once the ledger knows the machine.
 
-**Limits.** A directory that 0.5.0 has already reused has lost its old log, so nothing shows the mistake. Wipe such a node.
+**Limits.** A directory that 0.5.0 has already reused has lost its old log, so only [its fragments](reused-directory-of-0.5.0.md) show the mistake.
 
 **Cost.** A few small reads at each start.
 

@@ -65,7 +65,8 @@ def test_old_machine_restores_the_quorum_if_its_replacement_and_a_node_fail(take
     fleet.audit_models()
 
 
-def test_cancelled_replacement_keeps_the_last_copies_of_uploads(takeover):
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_cancelled_replacement_keeps_the_last_copies_of_uploads(takeover, is_repeated):
     cluster, fleet, data_path = takeover.cluster, takeover.fleet, takeover.directory / "replacement-0-1/data"
     cluster.kill_node(2)
     fleet.sync_all()
@@ -76,21 +77,28 @@ def test_cancelled_replacement_keeps_the_last_copies_of_uploads(takeover):
     wait_until(lambda: cluster.is_node_ready(2), "node 2 is ready", TIMEOUT_S)
     run_command("resize", "--directory", takeover.directory, "--cancel")
     takeover.hold.close()
+    wait_until(lambda: get_node_status(cluster, 1).lost_upload_count, "node 1 reports the loss", TIMEOUT_S)
+    cluster.stop_node(0)
     process, log_path = takeover.start_replacement(1), data_path.with_name("node.log")
     wait_until(
         lambda: process.return_code is not None or "erasure_postponed" in log_path.read_text(),
         "the replacement learns of the cancellation",
         TIMEOUT_S,
     )
-    wait_until(lambda: get_node_status(cluster, 1).lost_upload_count, "node 1 reports the loss", TIMEOUT_S)
     assert process.return_code is None and (data_path / "segments").exists()
 
-    process.kill()
-    cluster.wait_until_ready()
-    takeover.begin_resize()
-    data_path.rename(takeover.directory / "replacement-0-2/data")
-    takeover.start_replacement(2)
-    takeover.wait_until_finished()
+    if is_repeated:
+        process.kill()
+    cluster.start_node(0)
+    if is_repeated:
+        cluster.wait_until_ready()
+        takeover.begin_resize()
+        data_path.rename(takeover.directory / "replacement-0-2/data")
+        takeover.start_replacement(2)
+        takeover.wait_until_finished()
+    else:
+        wait_until(lambda: process.return_code is not None, "the replacement exits", TIMEOUT_S)
+        assert process.return_code == 0 and not (data_path / "segments").exists()
     assert [each.is_readable for each in fleet.list_reports()] == [True] * 2 * len(fleet.clients)
 
 

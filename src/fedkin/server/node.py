@@ -39,6 +39,7 @@ from fedkin.ledger.state import NodeState
 from fedkin.migrations.server.chain_layout import ReadParts, read_chain_payloads
 from fedkin.migrations.server.erased_inputs import mark_erased_inputs
 from fedkin.migrations.server.old_segments import OldSegments
+from fedkin.migrations.server.reused_directory import ReusedDirectoryCheck
 from fedkin.migrations.server.space_check import SPACE_CHANNEL_NAME, send_estimate
 from fedkin.protocol.admin import Shard
 from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
@@ -48,6 +49,7 @@ from fedkin.server.holder.caches import SliceCaches
 from fedkin.server.holder.catch_up import CatchUp
 from fedkin.server.holder.conversion import Conversion
 from fedkin.server.holder.holder import Holder
+from fedkin.server.holder.last_copies import LAST_COPIES_CHANNEL_NAME, fetch_last_copies, offer_last_copies
 from fedkin.server.holder.reader import UploadReader
 from fedkin.server.maintenance.collection import collect_fragments
 from fedkin.server.maintenance.copied_disk import confirm_disk
@@ -132,6 +134,10 @@ class Node:
         self.reader = UploadReader(context, read_chain_payloads)
         self.caches = SliceCaches(context)
         self._catch_up = CatchUp(context, self.reader, self.caches)
+        peers.register_channel(
+            LAST_COPIES_CHANNEL_NAME, functools.partial(fetch_last_copies, context, self._catch_up)
+        )
+        self._directory_check = ReusedDirectoryCheck(context, self.reader)
         self.conversion = Conversion(context, self._catch_up, self.caches)
         self.stand_ins = StandIns(context, self.reader, self.caches.max_bytes)
         holder = self._holder = Holder(context, self.caches, self._catch_up)
@@ -201,6 +207,7 @@ class Node:
                 await context.peers.start()
                 tasks.create_task(self._generation_check.run())
                 tasks.create_task(self.logs.run())
+                tasks.create_task(offer_last_copies(context, self.logs.may_have_last_copies))
                 await self.logs.wait_until_joined()
                 context.ledger = Ledger(
                     self.logs,
@@ -225,6 +232,7 @@ class Node:
                 else:
                     await self._register_disk()
                 tasks.create_task(self._catch_up.run())
+                tasks.create_task(self._directory_check.run())
                 await self._register_disk()
                 tasks.create_task(self._register_disk_after_standby())
                 tasks.create_task(self._trimmer.run())
@@ -406,6 +414,7 @@ class Node:
 
     def _get_peer_status(self) -> PeerStatus:
         context, database = self.context, self.context.replica.database
+        has_damage = database.has_damaged_rows or database.is_unreadable
         return PeerStatus(
             is_serving=context.is_serving,
             has_quorum=self.is_serving,
@@ -422,8 +431,7 @@ class Node:
             queue_delay_s=self.queue_delay_s,
             data_loop_delay_s=self.stand_ins.lag.delay_s,
             is_lagging=self.stand_ins.lag.is_lagging,
-            is_repaired=self._catch_up.is_repaired
-            and not (database.has_damaged_rows or database.is_unreadable),
+            is_repaired=self._catch_up.is_repaired and self._directory_check.has_passed and not has_damage,
             lost_upload_count=len(self._catch_up.lost_ids),
             store_latencies_s=self._links.get_store_latencies_s(),
             round_trips_s=context.peers.round_trips_s,

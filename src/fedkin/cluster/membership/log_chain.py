@@ -130,7 +130,7 @@ class LogChain:
                 and status.oldest_generation >= cluster.configuration.generation
                 for index, status in self._peers.get_statuses().items()
             ):
-                if not self._may_have_last_copies():
+                if not self.may_have_last_copies():
                     return
                 if not is_postponed:
                     is_postponed = True
@@ -234,11 +234,12 @@ class LogChain:
             await asyncio.sleep(RETRY_DELAY_S)
         raise NodeRemovedError(f"a resize has removed node {self._config.node_index}")
 
-    def _may_have_last_copies(self) -> bool:
+    def may_have_last_copies(self) -> bool:
         """A cancelled replacement has counted as a holder, without a conversion that copies its uploads."""
         config, cluster = self._config, self._cluster
         if (
-            config.node_index >= cluster.node_count
+            not self.is_removed
+            or config.node_index >= cluster.node_count
             or config.member.first_generation <= cluster.configuration.generation
         ):
             return False

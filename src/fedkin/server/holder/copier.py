@@ -140,6 +140,25 @@ class FragmentCopier:
         del backlog.upload_ids[: -16 * MAX_BATCH_COUNT]
         self._add_ids(backlog, upload_ids - self.lost_ids)
 
+    def find_lost_uploads(self) -> list[Upload]:
+        """Return those of `lost_ids` whose fragment is still missing. It blocks."""
+        return self._select_missing(self._context.replica.find_uploads(sorted(self.lost_ids)))
+
+    def write_fragments(self, results: Sequence[BuiltFragments]) -> list[Upload]:
+        """Return the stored uploads, which are not those that were erased since the fetch. It blocks."""
+        context, uploads = self._context, [upload for built in results for upload in built.uploads]
+        if not any(built.sizes.any() for built in results):
+            return []
+        sizes = np.concatenate([built.sizes for built in results])
+        addresses = np.concatenate([built.addresses for built in results])
+        with context.fragments.copy_lock:
+            is_stored = (sizes > 0) & np.fromiter(map(context.is_retained, uploads), bool)
+            if stored := list(itertools.compress(uploads, is_stored.tolist())):
+                batch = RecordBatch(get_upload_keys(stored, self._configuration), sizes[is_stored])
+                copy_ranges(batch.addresses, addresses[is_stored], batch.sizes)
+                context.fragments.write_batch(batch)
+        return stored
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._scan_uploads())
@@ -280,10 +299,7 @@ class FragmentCopier:
                     for count in groups
                 )
             )
-            if stored := [
-                each for built in results for each in itertools.compress(built.uploads, built.sizes.tolist())
-            ]:
-                await asyncio.to_thread(self._write_fragments, stored, results)
+            if stored := await asyncio.to_thread(self.write_fragments, results):
                 self._caches.unwarmed_names.update(upload.federation for upload in stored)
             _REPAIRS.inc(len(stored))
             self._forget_lost(stored_ids := {upload.upload_id for upload in stored}, uploads)
@@ -313,17 +329,6 @@ class FragmentCopier:
             for upload in uploads:
                 if upload.upload_id in found_ids and self._context.is_retained(upload):
                     self._context.registry.runtimes[upload.federation].include_upload(upload)
-
-    def _write_fragments(self, uploads: list[Upload], results: Sequence[BuiltFragments]) -> None:
-        """An upload may have been erased since its fragment was fetched."""
-        sizes = np.concatenate([built.sizes for built in results])
-        addresses = np.concatenate([built.addresses for built in results])[sizes > 0]
-        keys, store = get_upload_keys(uploads, self._configuration), self._context.fragments
-        with store.copy_lock:
-            if (is_retained := np.fromiter(map(self._context.is_retained, uploads), bool)).any():
-                batch = RecordBatch(keys[is_retained], sizes[sizes > 0][is_retained])
-                copy_ranges(batch.addresses, addresses[is_retained], batch.sizes)
-                store.write_batch(batch)
 
     def _list_parity_counts(self, uploads: Sequence[Upload]) -> list[int]:
         node = self._context.config.node_index

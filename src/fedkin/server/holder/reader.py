@@ -76,10 +76,12 @@ class UploadReader:
             raise payload
         return payload
 
-    async def read_payloads(self, uploads: Sequence[Upload]) -> list[Bytes | FedkinError]:
+    async def read_payloads(
+        self, uploads: Sequence[Upload], nodes: Sequence[int] = ()
+    ) -> list[Bytes | FedkinError]:
         """Return the payloads, checked against their digests, or their errors. They share one buffer.
 
-        Raises `NotFoundError` if a federation is deleted.
+        `nodes` replaces the order of `rank_sources`. Raises `NotFoundError` if a federation is deleted.
         """
         if not uploads:
             return []
@@ -95,6 +97,7 @@ class UploadReader:
             get_symbol_sizes(grid, sizes),
             np.array(parity_counts),
             range(grid.data_count),
+            nodes,
         )
         payloads = [
             data[:size] if len(data) else create_read_error(upload, is_lost=is_lost)
@@ -118,14 +121,13 @@ class UploadReader:
         symbol_sizes: Integers,
         expected_parity_counts: int | Integers,
         symbols: Sequence[int],
+        nodes: Sequence[int] = (),
     ) -> tuple[Fragments, list[bool]]:
         """Return `symbols` of each key's upload. If its size is 0, the list tells whether it is lost."""
         grid = configuration.grid
         received = SymbolSet(grid, symbol_sizes, expected_parity_counts)
-        nodes, stalled_nodes = (
-            self.rank_sources(range(grid.node_count)),
-            get_read_stalled_nodes(self._context),
-        )
+        sources = list(nodes) or self.rank_sources(range(grid.node_count))
+        stalled_nodes = get_read_stalled_nodes(self._context)
 
         async def fetch_from_node(node: int, indexes: list[int]) -> None:
             size_bytes = grid.data_count * int(symbol_sizes[indexes].sum())
@@ -134,12 +136,12 @@ class UploadReader:
                     node, ReadFragments(keys[indexes].tobytes()), size_bytes
                 )
             except PeerError:
-                nodes.remove(node)
+                sources.remove(node)
             else:
                 received.add_fragments(node, indexes, fragments)
 
         while requests := received.choose_requests(
-            [each for each in nodes if each not in stalled_nodes], nodes
+            [each for each in sources if each not in stalled_nodes], sources
         ):
             await asyncio.gather(*map(fetch_from_node, requests, requests.values()))
         decoded = await asyncio.to_thread(received.decode_symbols, symbols)
