@@ -12,22 +12,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 |---|---|
 | One recorded history had "a copy lacks an input without a cause", for a `--like` of a rolled-back version at level 1. It was not traced | Seen |
 
-## Restore, resume and move
-
-| Lead | Evidence |
-|---|---|
-| After the loss of a move's source with one archive, the destination's `resume` names itself as the other owner (`find_other_owner`) | Seen |
-| The source of a moved rehearsal answers real tokens with 421, not 503 | Seen |
-| A test copy whose revocation failed cannot be deleted while the real cluster is paused, and a later `--take-over` applies that revocation | Seen |
-| An erased client that followed a move keeps retrying the lost cluster and never gets 401 (`_probe_configured_cluster`) | Seen |
-| `save_resumption` overwrites sibling states that changed while the prompt waited | Read |
-| A partial state carries a test copy's `rollback_log`, so its rollback could be repeated in the real federation | Read |
-| `may_be_rehearsal` counts a backup of 0.4.0 that was resumed without an archive as unconfirmed after `archive set` | Read |
-| `--replaces` inherits `monitoring_port`, which collides on one machine, and drops the `--extra-name` values | Read |
-| A rotation skips `check_enrollment`, so `rotate --list` readmits revoked clients in a rolled-back cluster without an archive. A list of one id readmits it too | Read |
-| Before `resume`, `--like` takes the source's partition and token state from the backup | Read |
-| After `abandon-backfill`, a sequence that filled a gap and lost its receipt may get "was never applied" (`_was_never_applied`) | Read |
-
 ## Backup
 
 | Lead | Evidence |
@@ -73,4 +57,3 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | The `resume_federation` helpers of the tests and of the fault suite | A needless demand for `--take-over` or a training statement, since they always pass them |
 | `test_any_request_is_reached` | Too many refusals because nodes are down |
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
-| The rehearsal tests | The 401 of an erased client, since a rehearsal answers real tokens with 503 |

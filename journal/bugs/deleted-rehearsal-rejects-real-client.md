@@ -1,13 +1,15 @@
-# A deleted rehearsal rejects a real client (open)
+# A deleted or moved rehearsal gives a real client a final answer
 
 **Found by** an independent tester (a model) who read the fixes of restores and tried to break them.
 
 **Symptom.** A test cluster kept running at an address that a store still had. After the rehearsal's deletion, the store got the final error 401 instead of
-failing over.
+failing over. After a move of the rehearsal, it was redirected to the other test cluster.
 
-**Cause.** The ledger keeps only the names of deleted federations, so it cannot tell a rehearsal's from a real one.
+**Cause.** The ledger kept only the names of deleted federations, so it could not tell a rehearsal's from a real one. And the redirect preceded the rehearsal's check of the token.
 
-**Fix.** None yet: it needs a new field in the replicated state. Answering 503 for every deleted name in a replacement cluster would keep the clients of really
-deleted federations retrying forever.
+**Fix.** From level 2 the ledger lists deleted rehearsals, whose names get 503 until an import reuses them. The token's check comes first. Answering 503 for every deleted
+name would keep the clients of really deleted federations retrying forever.
 
-**Test.** `test_deleted_rehearsal_lets_a_real_client_fail_over` in `tests/transfer/test_open_limits.py` is expected to fail.
+**Test.** `test_real_token_gets_no_final_answer_where_a_rehearsal_was` in `tests/transfer/test_rehearsals.py`.
+
+**Cost.** One list in the replicated state. A deleted rehearsal's test clients get 503 too.

@@ -13,4 +13,8 @@ removed only those of its last suspension.
 
 **Test.** `test_erasure_in_an_unresumed_test_copy_does_not_reach_the_real_one` in `tests/transfer/test_without_archive.py`.
 
-**Limit.** Such a copy's revocations and rotations are still listed and repeated. A rotation undoes them.
+**Second fix.** The first one still repeated such a copy's revocations and rotations, so a real store lost its token, and a test token became valid. They now need the same
+decision. Those in the admin file's own directory do not: `--replaces` has put them there, so they are of an earlier attempt to replace the site.
+`test_changes_of_an_abandoned_test_copy_need_a_decision` shows it, and that the copy's rollback is not repeated.
+
+**Cost.** A real revocation by a colleague's admin file, in a replacement that was lost before its `resume`, needs one `--confirm`.

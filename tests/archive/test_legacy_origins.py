@@ -54,3 +54,16 @@ def test_named_token_does_not_open_an_unrelated_federation_without_an_origin(tmp
                 RawClient(cluster, token).send("GET", "/v1/federations/chain/clients").status
                 == expected_status
             )
+
+
+def test_backup_of_an_unrelated_federation_without_an_origin_is_not_overwritten(tmp_path):
+    """The erasures in the second federation would explain why its backup lacks the first one's uploads."""
+    with LocalCluster(1) as first, LocalCluster(1) as second:
+        create_legacy_federation(first, path := tmp_path / "scheduled")
+        create_legacy_federation(second, tmp_path / "second")
+        content = path.read_bytes()
+        for client_id in "ab":
+            second.admin.erase_client("chain", client_id, confirm=client_id)
+        for _ in range(2):
+            transfer.back_up_federation(second.admin, "chain", path)
+        assert [each.read_bytes() for each in tmp_path.glob("scheduled.*")] == [content]

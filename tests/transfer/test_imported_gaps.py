@@ -3,9 +3,12 @@
 import pytest
 
 from fedkin.client import transfer
+from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_parameters
 from tests.http.test_closed_gaps import send_request, send_uploads
+from tests.transfer.long_histories import create_long_history
+from tests.transfer.test_backfill import restore_until_it_serves
 
 
 def test_filled_gap_whose_receipt_has_expired_stays_expired_after_a_move(first, second, name):
@@ -43,3 +46,16 @@ def transfer_federation(command, source, destination, name, directory):
     transfer.restore_federation(source.admin, directory / "backup", replaces=True)
     source.admin.resume_federation(name, confirm=name, keep_training=True)
     return source
+
+
+def test_filled_gap_whose_receipt_was_in_an_abandoned_backfill_stays_expired(tmp_path):
+    """Upload 3 has skipped sequence 2. As the client's latest, it is imported before the backfill."""
+    with LocalCluster(1, archive=None) as source, LocalCluster(1, archive=None) as destination:
+        create_long_history(source, "chain")
+        client = RawClient.enroll(source, "chain")
+        send_uploads(client, [1, 3, 2])
+        transfer.back_up_federation(source.admin, "chain", tmp_path / "backup")
+        restore_until_it_serves(destination, tmp_path / "backup")
+        transfer.abandon_backfill(destination.admin, "chain")
+        client.cluster = destination
+        send_request(client, "PUT", 2).assert_error(410, "expired")

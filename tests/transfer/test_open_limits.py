@@ -6,7 +6,6 @@ from fedkin.client import transfer
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import (
     create_federation,
-    get_read_status,
     restore_backup,
     resume_federation,
     send_admin_request,
@@ -45,15 +44,3 @@ def test_owner_that_is_cut_off_from_both_acknowledges_nothing_after_a_take_over(
             owner.wait_until_ready()
             if sync_client(client, 2).status == 200:
                 pytest.fail("two clusters acknowledge uploads")
-
-
-@mark_open("the ledger keeps only the name of a deleted federation")
-def test_deleted_rehearsal_lets_a_real_client_fail_over(tmp_path):
-    with LocalCluster(1) as real:
-        client, _ = create_federation(real)
-        transfer.back_up_federation(real.admin, "chain", tmp_path / "backup")
-    with restore_backup(tmp_path / "backup", None, node_settings={"replaces_cluster": True}) as test:
-        assert resume_federation(test, is_rehearsal=True).status == 200
-        test.admin.delete_federation("chain", confirm="chain")
-        if get_read_status(test, client) != 503:
-            pytest.fail("a real token gets a final error")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedkin.client import transfer
 from fedkin.protocol.transfer import PageRows
 from fedkin.testing import LocalCluster
+from tests.http.raw_client import RawClient
 from tests.transfer.backups import WORKLOAD, create_history, rewrite_backup
 from tests.transfer.commands import (
     get_client_states,
@@ -187,3 +188,39 @@ def test_copy_that_an_earlier_release_has_resumed_founds_no_chain_by_itself(firs
         resume_federation(copy, name, "--trust-credentials")
         copy.admin.revoke_client(name, "a")
         assert "NOT ARCHIVED" not in get_status(copy)
+
+
+def test_real_token_gets_no_final_answer_where_a_rehearsal_was(first, second, replacement, name, path):
+    """A real client with such an address must go on to its next endpoint."""
+
+    def get_read_status(cluster):
+        return RawClient(cluster, token, f"/v1/federations/{name}/clients/c").send("GET", "/model").status
+
+    token = first.admin.rotate_client(name, "c").token
+    rehearse_restore(second, name, path)
+    run_command(second, "federation", "move", name, "--to", replacement.admin_path)
+    assert get_read_status(second) == 503
+    replacement.admin.delete_federation(name, confirm=name)
+    assert get_read_status(replacement) == 503
+    run_command(first, "federation", "move", name, "--to", replacement.admin_path)
+    assert get_read_status(replacement) == 200
+    replacement.admin.delete_federation(name, confirm=name)
+    assert get_read_status(replacement) == 401
+
+
+def test_rehearsal_repeats_an_erasure_and_its_own_ends_a_test_token(first, second, name, path):
+    """It cannot tell an ended test token from a real one, so it answers both with 503."""
+
+    def get_statuses(cluster, token):
+        prefix = f"/v1/federations/{name}/clients/c"
+        upload_response = RawClient(cluster, cluster.admin_token, prefix).send("GET", "/uploads/1")
+        return RawClient(cluster, token, prefix).send("GET", "/model").status, upload_response.status
+
+    real_token = first.admin.rotate_client(name, "c").token
+    first.admin.erase_client(name, "c", confirm="c")
+    rehearse_restore(second, name, path)
+    assert [get_statuses(each, real_token) for each in (first, second)] == [(401, 410), (503, 410)]
+    test_token = second.admin.rotate_client(name, "c").token
+    assert get_statuses(second, test_token) == (200, 410)
+    second.admin.erase_client(name, "c", confirm="c")
+    assert get_statuses(second, test_token) == (503, 410)

@@ -165,3 +165,13 @@ def test_owner_without_its_archive_is_not_taken_over_and_keeps_its_uploads_if_it
         run_command(owner, *RESUME, "--take-over", "--skip-erasure=a", "--confirm=b")
         assert send_admin_request(owner, "GET", "/clients/a/uploads/2").status == 200
         assert send_admin_request(owner, "GET", "/clients/b/uploads/1").status != 200
+
+
+def test_replacement_on_one_machine_does_not_inherit_the_monitoring_port(tmp_path):
+    initialize_cluster(tmp_path / "old", "--no-archive")
+    ClusterDirectory(tmp_path / "old").update_settings({"monitoring_port": 9100})
+    addresses = [f"localhost:{port}" for port in (7400, 7410, 7420)]
+    run_command(
+        None, "cluster", "init", *addresses, "--directory", tmp_path / "new", "--replaces", tmp_path / "old"
+    )
+    assert [each.monitoring_port for each in ClusterDirectory(tmp_path / "new").load_configs()] == [None] * 3

@@ -334,6 +334,8 @@ def test_no_statement_is_needed_where_no_other_cluster_can_serve(first, second, 
     second.admin.wait_for_archive(name, invalidates_tokens=True)
     plan = first.admin.get_take_over_plan(name, checks_owner=False)
     assert (plan.head.phase, plan.other_owner) == ("moved", "")
+    suspend_federation(first, name)
+    first.admin.resume_federation(name, confirm=name)
 
 
 @pytest.mark.parametrize("first_option", ["--keep-training", "--discard-training"])
@@ -343,3 +345,50 @@ def test_second_resumption_reports_discarded_training_only_if_it_was(first_optio
     arguments = "federation", "resume", name, "--confirm", name, "--discard-training"
     output = run_command(first, *arguments, exit_code=first_option == "--keep-training")
     assert ("federation rollback" in output) == (first_option == "--keep-training")
+
+
+def test_first_model_is_not_copied_before_the_resumption(first, name, path, tmp_path):
+    first.admin.set_partition(name, ["a"], "canary")
+    transfer.restore_federation(first.admin, path, replaces=True)
+    enrollment = (
+        "client",
+        "enroll",
+        name,
+        "new",
+        "--like",
+        "a",
+        "--output-directory",
+        tmp_path / "credentials",
+    )
+    assert "after 'resume'" in run_command(first, *enrollment, exit_code=1)
+    first.admin.enroll_clients(name, ["other"])
+    with pytest.raises(ConflictError, match="after 'resume'"):
+        first.admin.set_first_model(name, "other", like="a")
+    resume_federation(first, name, "--keep-training")
+    run_command(first, *enrollment)
+    assert first.admin.find_client(name, "new").partition == "canary"
+
+
+def test_resumption_names_the_failed_revocation_that_a_test_copy_has_kept(first, second, name, path):
+    transfer.restore_federation(second.admin, path)
+    assert "Only this suspended copy" in run_command(second, "client", "revoke", name, "a", exit_code=1)
+    suspend_federation(first, name)
+    output = run_command(second, "federation", "resume", name, input_text="no\n", exit_code=1)
+    assert "which also stays: a." in output
+
+
+@pytest.mark.parametrize("copy", ["restored", "former owner"])
+def test_enrollment_before_an_earlier_resumption_blocks_no_replacement(copy, first, second, name, path):
+    transfer.restore_federation(first.admin, path, replaces=True)
+    first.admin.enroll_clients(name, ["new"])
+    resume_federation(first, name, "--keep-training")
+    transfer.back_up_federation(first.admin, name, path)
+    suspend_federation(first, name)
+    transfer.restore_federation(second.admin, path)
+    if copy == "former owner":
+        resume_federation(second, name)
+        suspend_federation(second, name)
+        wait_until(lambda: first.admin.get_phase(name).archive_state == "unowned", "the chain is lost")
+    cluster = second if copy == "restored" else first
+    transfer.restore_federation(cluster.admin, path, replaces=True)
+    assert cluster.admin.find_client(name, "new").token_hash

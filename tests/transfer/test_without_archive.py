@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -405,3 +406,52 @@ def test_refused_resumption_repeats_no_saved_change(first, name, path):
     with pytest.raises(ConflictError, match="--keep-training"):
         first.admin.resume_federation(name, confirm=name, trust_credentials=True)
     assert all(get_client_states(first, name)["a"])
+
+
+@pytest.mark.parametrize("option", ["--confirm", "--skip-erasure"])
+def test_changes_of_an_abandoned_test_copy_need_a_decision(option, first, second, name, path, tmp_path):
+    expected = get_client_states(first, name)
+    real_option = "--admin-file", shutil.copy(first.admin_path, tmp_path / "real.toml")
+    with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path / "test.toml")) as test:
+        transfer.restore_federation(test, path)
+        test.rollback_federation(name, confirm=name, to=time.time())
+        test.revoke_client(name, "a")
+        test.rotate_client(name, "b")
+    if option == "--confirm":
+        expected = get_client_states(second, name)
+    suspend_federation(first, name)
+    output = resume_federation(first, name, "--trust-credentials", *real_option, exit_code=1)
+    assert "--confirm a --confirm b" in output
+    resume_federation(first, name, "--trust-credentials", *real_option, option, "a", option, "b")
+    assert get_client_states(first, name) == expected
+    assert not first.admin.get_phase(name).rollback_log
+
+
+def test_state_that_is_added_during_the_prompt_is_not_overwritten(first, second, name, path, tmp_path):
+    def copy_saved_states(missing, is_permitted):
+        shutil.copytree(first.admin_path.with_suffix(".federations"), tmp_path / "staff.federations")
+
+    first.admin.revoke_client(name, "a")
+    options = {"confirm": name, "take_over": True, "trust_credentials": True}
+    with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path)) as admin:
+        transfer.restore_federation(admin, path)
+        with pytest.raises(ConflictError, match="changed meanwhile"):
+            admin.resume_federation(name, confirm_changes=copy_saved_states, **options)
+        admin.resume_federation(name, **options)
+    assert second.admin.find_client(name, "a").token_hash is None
+
+
+@pytest.mark.parametrize("revoking_file", ["admin.toml", "staff.toml"])
+def test_rotation_of_a_list_on_rolled_back_disks_readmits_no_client(revoking_file, tmp_path):
+    with LocalCluster(1, archive=None) as cluster:
+        create_history(cluster, "chain")
+        take_snapshot(cluster, tmp_path / "snapshot")
+        shutil.copy(cluster.admin_path, cluster.directory / "staff.toml")
+        run_command(None, "client", "revoke", "chain", "a", "--admin-file", cluster.directory / revoking_file)
+        roll_back_cluster(cluster, tmp_path / "snapshot")
+        rotation = "client", "rotate", "chain", *"abc", "--output-directory", tmp_path / "credentials"
+        assert "is older than the state" in run_command(cluster, *rotation, exit_code=1)
+        assert "ROLLED BACK" in get_status(cluster, exit_code=5)
+        resume_federation(cluster, "chain", "--trust-credentials")
+        assert "Left revoked" in run_command(cluster, *rotation)
+        get_status(cluster)

@@ -130,6 +130,8 @@ def initialize_cluster(
     if old_files:
         old_configs = old_files.load_configs()
         old_config, settings = old_configs[0], select_inherited_settings(old_configs)
+        if len({member.host for member in members}) < len(members):  # Only one node could bind the port.
+            settings.pop("monitoring_port", None)
         settings["replaces_cluster"] = True
         settings["replaced_endpoints"] = [each.get_endpoint(each.node_index) for each in old_configs]
         extra_names = (*extra_names, *list_extra_names(old_config))

@@ -167,8 +167,8 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     "confirmations",
     metavar="NAME",
     multiple=True,
-    help="The name again, instead of the prompt. Repeat it with a client's id to confirm an erasure by a "
-    "cluster that took the federation from this one.",
+    help="The name again, instead of the prompt. Repeat it with a client's id to confirm another "
+    "cluster's change of that client.",
 )
 @click.option(
     "--take-over",
@@ -196,7 +196,8 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
     "skipped_erasure_ids",
     metavar="CLIENT_ID",
     multiple=True,
-    help="Keep this client's data, because its erasure was meant for a copy. Repeatable.",
+    help="Keep this client's data, because its erasure was meant for a copy. It also skips an abandoned "
+    "copy's change of its token. Repeatable.",
 )
 @click.option(
     "--skip-rollbacks",
@@ -439,7 +440,9 @@ def _print_missing_changes(
         for extension in missing.extensions:
             click.echo(f"  extended to: {extension.summary}")
     if client_ids := missing.plan.unconfirmed_erasure_ids:
-        click.echo(f"ANOTHER CLUSTER has erased these clients: {', '.join(client_ids)}.")
+        click.echo(f"ANOTHER CLUSTER has made these changes of: {', '.join(client_ids)}.")
+    if client_ids := missing.overriding_ids:
+        click.echo(f"Changed in this copy since its suspension, which also stays: {', '.join(client_ids)}.")
     if missing.plan.unarchived_sequences:
         click.echo(describe_unarchived_uploads(missing.plan))
     if receipt := missing.plan.later_upload:

@@ -6,7 +6,7 @@ from msgspec.structs import asdict, replace
 
 from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, UnavailableError
-from fedkin.protocol.messages import FederationSettings, Receipt
+from fedkin.protocol.messages import FederationSettings, Phase, Receipt
 
 
 def describe_unknown_changes(plan: TakeOverPlan) -> str | None:
@@ -59,6 +59,14 @@ def check_settings_kept(
         raise ConflictError(
             f"federation {name!r} has the requested {', '.join(sorted(names))} only until its resumption "
             "repeats a later change: repeat this one after 'resume'"
+        )
+
+
+def check_first_model_phase(name: str, phase: Phase) -> None:
+    if phase == "suspended":
+        raise ConflictError(
+            f"federation {name!r} is suspended, and may lack a later revocation, erasure or partition of the "
+            "client whose model is to be copied: repeat this after 'resume'"
         )
 
 
@@ -122,7 +130,7 @@ def check_statements(
     if client_ids := [each for each in plan.unconfirmed_erasure_ids if each not in decided_ids]:
         options += [f"--confirm {each}" for each in (name, *client_ids)]
         reasons.append(
-            f"another cluster has erased {', '.join(client_ids)}, whose data is still here: "
+            f"another cluster has erased {', '.join(client_ids)}, or changed their tokens: "
             "pass --confirm CLIENT_ID or --skip-erasure CLIENT_ID for each"
         )
     if reasons:

@@ -16,7 +16,7 @@ from fedkin.client.admin.missing_changes import LocalChanges
 from fedkin.client.admin.saved_states import RolledBackError, SavedState, SavedStates, StateNotSavedError
 from fedkin.migrations.client import legacy_logs
 from fedkin.migrations.client.legacy_logs import ChangeLog
-from fedkin.protocol.admin import ClientSummary
+from fedkin.protocol.admin import ClientSummary, CredentialState
 from fedkin.protocol.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.rollback_log import merge_rollbacks
@@ -55,10 +55,11 @@ class LocalFiles:
                 with _warn_if_unsaved():
                     self._states.save_state(SavedState.from_clients(0, name, status, []))
             return None
+        earlier_states = [] if overwrites else self._load_cluster_states(name, status)
         time_s, clients, status = time.time(), self._admin.list_clients(name), self._admin.get_phase(name)
         if status.history_id != history_id or not _needs_saving(status, includes_suspended):
             return None  # A concurrent restore or move has ended that history.
-        cause = saved.find_rollback(status, clients) if saved else None
+        cause = next(filter(None, (each.find_rollback(status, clients) for each in earlier_states)), None)
         is_suspended = status.phase == "suspended"
 
         def merge_states(new: SavedState, old: SavedState) -> SavedState:
@@ -129,8 +130,8 @@ class LocalFiles:
     def check_enrollment(self, name: str, client_ids: Collection[str]) -> None:
         """Call `check_federation` if one of `client_ids` has a saved credential."""
         if self._states and _needs_saving(status := self._admin.get_phase(name)):
-            saved = self._states.load_state(name, status.origin_id, status.history_id)
-            if saved and not saved.credentials.keys().isdisjoint(client_ids):
+            states = self._load_cluster_states(name, status)
+            if not all(each.credentials.keys().isdisjoint(client_ids) for each in states):
                 self.check_federation(name)
 
     def save_end(self, name: str, end: Literal["deleted", "moved"]) -> bool:
@@ -191,8 +192,9 @@ class LocalFiles:
         return {token_id for states in directories for token_id in states.list_revoked_token_ids()}
 
     def load_saved_changes(
-        self, name: str, status: PhaseStatus, clients: list[ClientSummary]
+        self, name: str, status: PhaseStatus, clients: list[ClientSummary], skipped_ids: Collection[str]
     ) -> LocalChanges:
+        """The result lacks the unconfirmed changes of `skipped_ids`."""
         if not (found := self._find_states(name, status, clients)):
             return LocalChanges()
         # The last restore has the highest floor, whatever the workstations' clocks say.
@@ -205,19 +207,22 @@ class LocalFiles:
         # A partial state has the suspended copy's extensions, which may be wrong repetitions.
         largest = max(reversed(states), key=lambda each: (not each.is_partial, each.extension_count))
         changes.extension_count, changes.extensions = largest.extension_count, largest.extensions
-        # Another cluster's copy that was never resumed may have been a test.
-        confirmed, changes.rollback_log = LocalChanges(), []
-        for state in states:
-            if not state.is_partial or get_cluster_id(state.history_id) == status.cluster_id:
-                confirmed.add_states(state.credentials)
-                changes.rollback_log = merge_rollbacks(changes.rollback_log, state.rollback_log)
-        changes.unconfirmed_erasure_ids = {
-            client_id
-            for state in states
-            for client_id, each in state.credentials.items()
-            if each.erased_time_ms
-            > (known.erased_time_ms if (known := confirmed.states.get(client_id)) else 0)
-        }
+        changes.rollback_log = []
+        for state in (each for each in states if not _may_be_test(each, status)):
+            changes.rollback_log = merge_rollbacks(changes.rollback_log, state.rollback_log)
+        trusted = self._merge_trusted_states(found, status)
+        for client_id in {key for each in states if _may_be_test(each, status) for key in each.credentials}:
+            known, latest = trusted.get(client_id), changes.states[client_id]
+            if known and (known.token_hash, known.erased_time_ms) == (
+                latest.token_hash,
+                latest.erased_time_ms,
+            ):
+                continue
+            changes.unconfirmed_ids.add(client_id)
+            if client_id in skipped_ids and known:
+                changes.states[client_id] = known
+            elif client_id in skipped_ids:
+                del changes.states[client_id]
         changes.is_deleted = any(
             state.end == "deleted" or directory.list_deletion_marks(state) for directory, state in found
         )
@@ -237,6 +242,29 @@ class LocalFiles:
             for states in (self._states.list_sibling_directories() if self._states else [])
             for state in states.list_states(name)
             if state.describes_federation(status, clients)
+        ]
+
+    def _merge_trusted_states(
+        self, found: list[tuple[SavedStates, SavedState]], status: PhaseStatus
+    ) -> dict[str, CredentialState]:
+        """This admin file's own directory has only its predecessors' states, whose tokens are real."""
+        trusted = LocalChanges()
+        for directory, state in found:
+            if not _may_be_test(state, status):
+                trusted.add_states(state.credentials)
+            elif directory == self._states:
+                trusted.add_states(
+                    {key: replace(each, erased_time_ms=0) for key, each in state.credentials.items()}
+                )
+        return trusted.states
+
+    def _load_cluster_states(self, name: str, status: PhaseStatus) -> list[SavedState]:
+        """Return this admin file's state, and those that the files beside it have saved in this cluster."""
+        return [
+            state
+            for states in (self._states.list_sibling_directories() if self._states else [])
+            if (state := states.load_state(name, status.origin_id, status.history_id))
+            and (states == self._states or get_cluster_id(state.history_id) == status.cluster_id)
         ]
 
     def _save_overrides(self, name: str, status: PhaseStatus) -> None:
@@ -297,6 +325,11 @@ def _require_saving() -> Iterator[None]:
             f"the change is in effect, but the cluster has no archive, so a restore would undo it: {error}. "
             "Repeat the command with an admin file in a writable directory"
         ) from error
+
+
+def _may_be_test(state: SavedState, status: PhaseStatus) -> bool:
+    """Whether it is of another cluster's copy that was never resumed."""
+    return state.is_partial and get_cluster_id(state.history_id) != status.cluster_id
 
 
 def _needs_saving(status: PhaseStatus, includes_suspended: bool = False) -> bool:

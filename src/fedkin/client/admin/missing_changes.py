@@ -30,8 +30,8 @@ class LocalChanges:
     settings_generation: int = 0
     history_id: str = ""
     """In which `settings_generation` counts."""
-    unconfirmed_erasure_ids: set[str] = field(default_factory=set)
-    """The clients that only another cluster's unresumed copy has erased, which may have been a test."""
+    unconfirmed_ids: set[str] = field(default_factory=set)
+    """The clients that only another cluster's unresumed copy has changed, which may have been a test."""
     extensions: list[Extension] = field(default_factory=list)
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
@@ -53,6 +53,8 @@ class MissingChanges:
     revoked_ids: list[str] = field(default_factory=list)
     token_hashes: dict[str, str] = field(default_factory=dict)
     """By client_id, for enrollments and rotations."""
+    overriding_ids: list[str] = field(default_factory=list)
+    """The clients that were rotated, revoked or erased in this copy during its suspension."""
 
     @property
     def is_deleted(self) -> bool:
@@ -174,7 +176,8 @@ def compute_missing_changes(
                 missing.token_hashes[client_id] = state.token_hash
             else:
                 missing.revoked_ids.append(client_id)
-    if unconfirmed_ids := local.unconfirmed_erasure_ids.intersection(missing.erased_ids):
+    missing.overriding_ids = [each.client_id for each in clients if each.is_overriding]
+    if unconfirmed_ids := local.unconfirmed_ids.intersection(missing.local_states):
         unconfirmed_ids.update(plan.unconfirmed_erasure_ids)
         missing.plan = msgspec.structs.replace(plan, unconfirmed_erasure_ids=sorted(unconfirmed_ids))
     return missing

@@ -22,6 +22,7 @@ from fedkin.protocol.replacement import (
     RollbackStatus,
     RollbackTarget,
 )
+from fedkin.protocol.take_over import check_first_model_phase
 
 _POLL_INTERVAL_S = 0.2
 
@@ -80,6 +81,7 @@ class ReplacementApi(AdminApi):
 
     def check_first_model_source(self, federation: str, like: str, partition: str | None) -> str:
         """Return the partition of `like`. It raises before an enrollment what `set_first_model` would."""
+        check_first_model_phase(federation, self.get_phase(federation).phase)
         if not (source := self.find_client(federation, like)):
             raise NotFoundError(f"client {like!r} is not enrolled in federation {federation!r}")
         if not (source.token_hash and (source.last_upload_time_s or self._has_lineage(federation, like))):

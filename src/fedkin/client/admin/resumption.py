@@ -37,6 +37,7 @@ class SuspendedCopy:
         self,
         change_logs: Sequence[ChangeLog] = (),
         branch_ids: Collection[str] = (),
+        skipped_ids: Collection[str] = (),
         *,
         checks_owner: bool = False,
     ) -> MissingChanges:
@@ -44,7 +45,7 @@ class SuspendedCopy:
         plan = self.admin.get_take_over_plan(self.name, checks_owner=checks_owner)
         clients, local, logs = self.admin.list_clients(self.name), LocalChanges(), list(change_logs)
         if plan.chain_state != "complete":
-            local = self.files.load_saved_changes(self.name, status, clients)
+            local = self.files.load_saved_changes(self.name, status, clients, skipped_ids)
             logs.append(self.files.read_change_log(self.name, status.origin_id))
         add_logged_changes(local, logs, branch_ids, status, clients, report.time_s)
         return compute_missing_changes(status, report, clients, plan, local)
@@ -116,9 +117,8 @@ class Resumption(SuspendedCopy):
         if (status := self.admin.get_phase(self.name)).phase != "suspended":
             self._continue_serving(status)
             return
-        missing = self.find_missing_changes(
-            self.change_logs, self.accepted_branch_ids, checks_owner=not self.is_rehearsal
-        )
+        sources = self.change_logs, self.accepted_branch_ids, self.skipped_erasure_ids
+        missing = self.find_missing_changes(*sources, checks_owner=not self.is_rehearsal)
         request = self._create_request(missing)
         try:
             self._check_request(request, missing)
@@ -126,6 +126,13 @@ class Resumption(SuspendedCopy):
             confirm_changes(missing, False)
             raise
         confirm_changes(missing, True)
+        # The resumption replaces the saved states, so it must know all that were added during the prompt.
+        if missing.plan.chain_state != "complete" and (
+            self.find_missing_changes(*sources).local_states.items() - missing.local_states.items()
+        ):
+            raise ConflictError(
+                f"the saved states of federation {self.name!r} have changed meanwhile: repeat the command"
+            )
         self._repeat_local_changes(missing)
         has_rollbacks = bool(missing.rollbacks or missing.status.rollback_log or self.discards_training)
         dependent_ids = self._take_over_federation(request, has_rollbacks).dependent_ids
@@ -170,7 +177,9 @@ class Resumption(SuspendedCopy):
 
     def _check_request(self, request: TakeOverRequest, missing: MissingChanges) -> None:
         """Raise every refusal before the changes from local files are repeated."""
-        if unknown_ids := set(self.skipped_erasure_ids) - set(missing.erased_ids):
+        if unknown_ids := set(self.skipped_erasure_ids).difference(
+            missing.erased_ids, missing.local.unconfirmed_ids
+        ):
             raise InvalidRequestError(f"there is no erasure of client {min(unknown_ids)!r} to skip")
         if not self.is_rehearsal and missing.status.archive_state != "rehearsal":
             plan = replace(missing.plan, missing_extension_count=missing.extension_count)

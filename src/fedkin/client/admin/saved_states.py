@@ -8,6 +8,7 @@ import logging
 import secrets
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
@@ -133,11 +134,11 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
         return None
 
 
+@dataclass(frozen=True)
 class SavedStates:
     """A directory with one file for each federation. Methods that write raise `StateNotSavedError`."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    directory: Path
 
     def load_state(self, name: str, origin_id: str, history_id: str) -> SavedState | None:
         return _read_state(self._get_path(name, origin_id, history_id))

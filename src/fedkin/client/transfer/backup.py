@@ -69,7 +69,7 @@ def back_up_federation(
         checker.check_complete()
         if _check_not_moved(admin, name).history_id != export.definition.source_id:
             raise ConflictError(f"federation {name!r} was restored during its backup: repeat the command")
-        if kept_path := keep_if_needed(path, checker.supersedes_upload):
+        if kept_path := keep_if_needed(path, export.definition, checker.supersedes_upload):
             on_progress(f"The previous backup has uploads that this one lacks, so it is kept as {kept_path}")
 
     write_backup(path, generate_frames())

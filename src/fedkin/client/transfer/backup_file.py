@@ -20,7 +20,14 @@ import msgspec
 from fedkin.protocol.errors import ConfigurationError, ConflictError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import open_atomically, remove_temporary_files
-from fedkin.protocol.transfer import BackfillRows, ExportDefinition, ExportedUpload, PageRows, UploadBatch
+from fedkin.protocol.transfer import (
+    BackfillRows,
+    ExportDefinition,
+    ExportedUpload,
+    PageRows,
+    UploadBatch,
+    get_cluster_id,
+)
 
 Frame: TypeAlias = ExportDefinition | UploadBatch | PageRows | BackfillRows
 
@@ -89,12 +96,21 @@ def check_replaceable(path: Path, definition: ExportDefinition) -> None:
         )
 
 
-def keep_if_needed(path: Path, is_superseded: Callable[[ExportedUpload], bool]) -> Path | None:
-    """If the backup `path` has the bytes of an upload that is not superseded, return a new copy of it."""
+def keep_if_needed(
+    path: Path, definition: ExportDefinition, is_superseded: Callable[[ExportedUpload], bool]
+) -> Path | None:
+    """If the backup `path` has the bytes of an upload that is not superseded, return a new copy of it.
+
+    Without an `origin_id`, another cluster's backup may be of an unrelated federation, so none is superseded.
+    """
+    is_related = bool(definition.origin_id)
     with suppress(ConfigurationError):
         for frame in read_backup(path):
-            if isinstance(frame, UploadBatch) and any(
-                frame.payloads.get(each.upload_id) and not is_superseded(each) for each in frame.uploads
+            if isinstance(frame, ExportDefinition):
+                is_related |= get_cluster_id(frame.source_id) == get_cluster_id(definition.source_id)
+            elif isinstance(frame, UploadBatch) and any(
+                frame.payloads.get(each.upload_id) and not (is_related and is_superseded(each))
+                for each in frame.uploads
             ):
                 numbers = itertools.count(int(path.stat().st_mtime))
                 kept_paths = (path.with_name(f"{path.name}.{number}") for number in numbers)

@@ -160,5 +160,7 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     if record.expected_phase == "importing" and progress and not progress.is_copied:
         cluster.abandoned_imports[record.federation] = progress.source_id
     cluster.deleted_federations.append(record.federation)
+    if federation.lifecycle.is_rehearsal and cluster.level >= 2:
+        cluster.deleted_rehearsals.append(record.federation)
     cluster.expiry_scans.pop(record.federation, None)
     return Verdict.APPLIED

@@ -86,6 +86,17 @@ def advance_expiry(state: LedgerState, format_version: int) -> list[str]:
 
 def get_receipt_round_id(federation: Federation) -> int:
     """Return a round id such that every upload of a later round has its receipt."""
+    progress, backfill = federation.lifecycle.imported, federation.lifecycle.backfill
+    is_abandoned = (
+        backfill and backfill.is_finished and backfill.last_source_position < backfill.base.position
+    )
+    if progress and progress.summary and (is_abandoned or progress.omissions):
+        return max(get_expired_round_id(federation), progress.summary.round_id)
+    return get_expired_round_id(federation)
+
+
+def get_expired_round_id(federation: Federation) -> int:
+    """Return a round id such that no receipt of a later round has expired."""
     retention, progress = federation.retention, federation.lifecycle.imported
     round_id = federation.get_round_id(retention.history_horizon)
     if not (progress and (summary := progress.summary)):

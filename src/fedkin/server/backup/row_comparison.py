@@ -4,7 +4,7 @@ import asyncio
 
 from fedkin.ledger.rules.ages import find_age
 from fedkin.ledger.rules.imports import MODEL_DECODER
-from fedkin.ledger.rules.retention import get_receipt_round_id
+from fedkin.ledger.rules.retention import get_expired_round_id
 from fedkin.ledger.state import Federation
 from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.errors import UnavailableError
@@ -77,7 +77,7 @@ class RowComparison:
             return True
         history, needs_payload = self._context.replica.database.history, upload.is_retained and is_unexpired
         if not (found := history.find_upload(federation.name, receipt.client_id, receipt.sequence)):
-            return not needs_payload and receipt.round_id <= get_receipt_round_id(federation)
+            return not needs_payload and receipt.round_id <= get_expired_round_id(federation)
         is_expired = not (needs_payload and federation.retention.is_retained(found.upload_id))
         return found.get_receipt() == receipt and (is_expired or found.upload_id in self._stored_ids)
 

@@ -13,6 +13,7 @@ from fedkin.protocol.replacement import (
     RollbackStatus,
     RollbackTarget,
 )
+from fedkin.protocol.take_over import check_first_model_phase
 from fedkin.server.http.admin_routes import FEDERATION_PATH, MAX_CREDENTIALS_BYTES, get_precondition
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
@@ -72,7 +73,9 @@ class ReplacementRoutes:
         body = decode_json(
             "body", await request.receive_body(None, _MAX_FIRST_MODEL_BYTES), FirstModelRequest
         )
-        clients = (await self._node.admin.read_changeable_federation(name, get_precondition(request))).clients
+        federation = await self._node.admin.read_changeable_federation(name, get_precondition(request))
+        check_first_model_phase(name, federation.lifecycle.phase)
+        clients = federation.clients
         if unknown_ids := {client_id, body.like} - clients.keys():
             raise NotFoundError(f"client {min(unknown_ids)!r} is not enrolled in federation {name!r}")
         runtime, client, source = (

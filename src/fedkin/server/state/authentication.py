@@ -143,16 +143,19 @@ def _find_caller(
 ) -> Caller:
     if token.startswith(NAMED_TOKEN_PREFIX):
         raise AuthenticationError("this route needs a client's token, and not a named token")
-    check_not_moved(context.state, federation)
     runtime = context.registry.runtimes.get(federation)
     client = runtime.federation.clients.get(client_id) if runtime else None
-    if not runtime or not client or not hmac.compare_digest(hash_token(token), client.token_hash or ""):
+    if client and not hmac.compare_digest(hash_token(token), client.token_hash or ""):
+        client = None
+    if runtime:
+        check_rehearsal_token(runtime.federation, client.credential_time_ms if client else 0)
+    check_not_moved(context.state, federation)
+    if not runtime or not client:
         check_not_restoring(context.state, federation, context.config.replaces_cluster)
         raise AuthenticationError(
             f"the token is not valid for client {client_id!r} of federation {federation!r}: "
             "it is wrong, replaced or revoked, the client is not enrolled, or the federation was deleted"
         )
-    check_rehearsal_token(runtime.federation, client.credential_time_ms)
     is_renewal_due = False
     if lifetime_s := runtime.federation.settings.token_lifetime_s:
         time_ms = get_token_time_ms(token)

@@ -123,13 +123,20 @@ class TakeOverService:
             client_ids = [each for each in client_ids if each not in saved_ids]
         if not (client_ids or setting_names or is_deletion):
             return credential_time_ms
-        plan = (await self._create_plan(federation, is_rehearsal=False)).plan
+        plan, archived_states, *_ = await self._create_plan(federation, is_rehearsal=False)
         if plan.chain_state == "unreachable":
             raise UnavailableError(
                 f"federation {name!r} is unchanged, since the archive is unreachable: {plan.cause}"
             )
         if plan.is_owner_running:  # Only this copy can be meant, and it has completed no change.
             return credential_time_ms
+        client_ids = [  # An enrollment during an earlier suspension looks like one during this one.
+            each
+            for each in client_ids
+            if each in federation.lifecycle.overriding_client_ids
+            or not (state := archived_states.get(each))
+            or state.merge(federation.get_credential(each)) != state
+        ]
         if later := plan.later_settings:  # An interrupted resumption may have repeated them.
             differing_names = list_changed_settings(federation.settings, later)
             setting_names = [each for each in setting_names if each in differing_names]
@@ -315,6 +322,10 @@ class TakeOverService:
             count = content.record_count
             plan = TakeOverPlan("incomplete" if count else "no_chain", content.defect, count)
             return _Findings(plan, origin_id=origin_id)
+        imported = federation.lifecycle.imported
+        if imported and imported.source_id == head.history_id and head.location:
+            is_destination = head.location.cluster_id == self._context.config.cluster_id
+            head = replace(head, location=None) if is_destination else head  # No other cluster has served.
         progress = await read_progress(objects, head.writer_id)
         if not progress or progress.identity_time_ns != await objects.store.get_change_time_ns(IDENTITY_KEY):
             content.defect = "the archive is a copy, and the original may have later records"
@@ -395,13 +406,15 @@ def _list_changed_clients(federation: Federation) -> list[str]:
     lifecycle = federation.lifecycle
     summary = lifecycle.imported.summary if lifecycle.imported else None
     start_ms = max(lifecycle.history_start_ms, summary.credential_time_ms if summary else 0)
-    client_ids = (
+    moved_ids = (each.client_id for each in federation.clients_by_index if each.partition_time_ms > start_ms)
+    enrolled_ids = (
         each.client_id
-        for each in federation.clients_by_index
-        if each.partition_time_ms > start_ms
-        or (not each.credential_time_ms and each.restore_mark and each.restore_mark.is_enrolled_later)
+        for each in federation.clients_by_index[summary.client_count if summary else 0 :]
+        if not (each.credential_time_ms or each.upload)
+        and each.restore_mark
+        and each.restore_mark.is_enrolled_later
     )
-    return sorted({*lifecycle.overriding_client_ids, *client_ids})
+    return sorted({*lifecycle.overriding_client_ids, *moved_ids, *enrolled_ids})
 
 
 def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:
