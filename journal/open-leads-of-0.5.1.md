@@ -10,7 +10,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| One recorded history had "a copy lacks an input without a cause", for a `--like` of a rolled-back version at level 1. It was not traced | Seen |
 
 ## Backup
 
@@ -22,7 +21,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| `resume` prints "so its clients reload" when only replaced versions are refused | Seen |
 
 ## Access and HTTP
 

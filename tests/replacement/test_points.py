@@ -237,6 +237,18 @@ def test_initial_version_stays_readable_after_a_second_suspension(cluster, name)
     assert not cluster.admin.get_lineage(name, "store-0", versions[0]).lineage
 
 
+def test_copy_that_an_erasure_has_emptied_stays_readable_after_a_rollback(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    fleet.run_rounds(1)
+    (credentials,) = cluster.admin.enroll_clients(name, ["new"], like="store-0")
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    with Client(credentials, tmp_path) as client:
+        model, round_id = client.get_model(), cluster.admin.get_phase(name).round_id
+        client.sync(fleet.train(model))
+        fleet.roll_back(to_round=round_id)
+        assert client.get_model(version=model.version).digest == model.digest
+
+
 def test_initial_versions_of_many_rollbacks_stay_readable(cluster, name):
     fleet, versions = Fleet(cluster, name, 1), []
     for _ in range(18):

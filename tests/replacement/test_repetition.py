@@ -113,7 +113,7 @@ def test_repeated_rollback_selects_the_same_clients_among_those_enrolled_after_t
             fleet.clients[-3].sync(fleet.train(fleet.models[-3]))
 
 
-@pytest.mark.parametrize("has_archive", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True))])
+@pytest.mark.parametrize("has_archive", [True, False])
 def test_resume_repeats_a_rollback_before_the_last_32_or_refuses(has_archive, name, tmp_path):
     with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
         fleet, round_id, _, good_models = create_corrupt_backup(cluster, name, tmp_path / "backup")

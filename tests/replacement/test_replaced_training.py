@@ -119,7 +119,6 @@ def test_discarded_models_do_not_return_with_a_later_backup(cluster, name, tmp_p
     assert cluster.admin.get_phase(name).phase == "active"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any rollback counts as a discard")
 def test_late_discard_fails_also_after_another_rollback(cluster, name, tmp_path):
     fleet = Fleet(cluster, name, 2)
     fleet.run_rounds(1)
@@ -130,6 +129,23 @@ def test_late_discard_fails_also_after_another_rollback(cluster, name, tmp_path)
         fleet.run_rounds(2)
         fleet.roll_back(to_round=round_id, client_ids=client_ids)
         assert "discarded no" in resume_federation(cluster, name, "--discard-training", exit_code=1)
+
+
+def test_repeated_rollback_covers_a_client_from_an_earlier_suspension(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    cluster.admin.suspend_federation(name)
+    fleet.clients.append(cluster.create_client(name, "suspended"))
+    resume_federation(cluster, name)
+    fleet.models.append(fleet.clients[-1].get_model())
+    add_client(cluster, fleet, "later")
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+    cluster.admin.enroll_clients(name, ["new"])
+    resume_federation(cluster, name)
+    assert list_refusals(fleet) == [True] * 3
 
 
 def test_dry_run_accepts_the_mask_of_clients_that_are_not_added_yet(cluster, name):

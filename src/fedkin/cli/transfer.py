@@ -188,7 +188,7 @@ def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> No
 @click.option(
     "--accept-missing",
     is_flag=True,
-    help="Resume it although it lacks extensions, latest uploads, models or another cluster's uploads.",
+    help="Resume it although it lacks extensions, rollbacks, models, or latest or another cluster's uploads.",
 )
 @click.option("--undelete", is_flag=True, help="Resume it although it was deleted after the backup.")
 @click.option(
@@ -429,7 +429,7 @@ def _print_missing_changes(
     }.items():
         click.echo(f"  {text}: {', '.join(client_ids) or ('unknown' if missing.unknown_cause else 'none')}")
     for rollback in [] if skips_rollbacks else missing.rollbacks:
-        click.echo(f"  rolled back to: {format_time(rollback.point_time_ms / 1000)}, so its clients reload")
+        click.echo(f"  rolled back to: {format_time(rollback.point_time_ms / 1000)}")
     for key, value in missing.settings.items():
         click.echo(f"  set {key} to: {value}")
     if missing.extension_count:

@@ -20,6 +20,7 @@ from fedkin.protocol.admin import MAX_CREDENTIAL_COUNT, CredentialState
 from fedkin.protocol.archive import TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
 from fedkin.protocol.extensions import summarize_extension
+from fedkin.protocol.rollback_log import MAX_LOGGED_ROLLBACK_COUNT, has_discarded_training
 from fedkin.protocol.schema import TensorSpec
 from fedkin.protocol.take_over import check_statements
 from fedkin.protocol.transfer import PhaseStatus
@@ -146,6 +147,8 @@ class Resumption(SuspendedCopy):
             confirmed_ids = [each for each in confirmed_ids if each in self.confirmed_erasure_ids]
         keeps_training = self.discards_training is False and plan.needs_training_statement
         is_incomplete = bool(plan.required_omission or missing.extension_count or plan.later_upload)
+        logs = missing.local.rollback_log, plan.head.rollback_log if plan.head else []
+        is_incomplete |= MAX_LOGGED_ROLLBACK_COUNT in map(len, logs)
         return TakeOverRequest(
             missing.status.generation,
             missing.status.history_id,
@@ -215,9 +218,7 @@ class Resumption(SuspendedCopy):
             raise ConflictError(
                 f"federation {self.name!r} is {status.phase} here, and is no rehearsal: check the admin file"
             )
-        if self.discards_training and all(
-            each.history_id != status.history_id for each in status.rollback_log
-        ):
+        if self.discards_training and not has_discarded_training(status.rollback_log, status.history_id):
             raise ConflictError(
                 f"federation {self.name!r} is {status.phase} already, and has discarded no training: run "
                 "'fedkin federation rollback' to the time of its resumption"

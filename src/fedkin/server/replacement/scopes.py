@@ -63,7 +63,7 @@ def get_max_mask_bytes(federation: Federation) -> int:
 
 
 def list_earlier_clients(federation: Federation) -> list[Client]:
-    """Return all but those that the administrator has enrolled during the present suspension."""
+    """Return all but those that the backup lacks and that were enrolled during a suspension."""
     summary = _find_restored_summary(federation)
     count = summary.client_count if summary else len(federation.clients)
     return [each for each in federation.clients_by_index if each.index < count or each.credential_time_ms]
@@ -73,7 +73,11 @@ def select_clients(federation: Federation, rollback: LoggedRollback) -> NDArray[
     """Return by index whether `rollback` covers the client. If that cannot be told, it covers all."""
     is_covered = np.zeros(len(federation.clients), bool)
     if (offsets := _match_clients(federation, rollback)) is None:
-        is_covered[[each.index for each in list_earlier_clients(federation)]] = any(decode_scope(rollback)[0])
+        # A client from an earlier suspension has no `credential_time_ms` either. A new one loses only a copy.
+        clients = list_earlier_clients(federation) + [
+            each for each in federation.clients_by_index if not each.model
+        ]
+        is_covered[[each.index for each in clients]] = any(decode_scope(rollback)[0])
     else:
         is_covered[list(offsets)] = True
         scope, summary = decode_scope(rollback)[1], _find_restored_summary(federation)
