@@ -34,22 +34,44 @@ def create_cluster(marker, timeout_s):
     return LocalCluster(1, node_command=[sys.executable, "-c", NODE_SCRIPT, str(marker), str(timeout_s)])
 
 
-def test_rollback_ends_without_the_input_and_a_repetition_adds_it(tmp_path):
+def roll_back_while_unreadable(fleet, marker, round_id):
+    marker.touch()
+    with ThreadPoolExecutor() as executor:
+        try:
+            return executor.submit(fleet.roll_back, to_round=round_id).result(60)
+        finally:
+            marker.unlink()
+
+
+def test_rollback_ends_with_the_unreadable_input(tmp_path):
     with create_cluster(marker := tmp_path / "marker", 1) as cluster:
         fleet = Fleet(cluster, "chain", 4)
         round_id, expected = fleet.run_rounds(4), list(fleet.models)
         assert "store-3" in list_input_ids(expected[0])
         fleet.run_rounds(2, is_corrupt=True)
-        marker.touch()
-        with ThreadPoolExecutor() as executor:
-            try:
-                assert executor.submit(fleet.roll_back, to_round=round_id).result(60).inexact_count == 4
-            finally:
-                marker.unlink()
+        assert not roll_back_while_unreadable(fleet, marker, round_id).inexact_count
+        assert list_contents(fleet.read_models()) == list_contents(expected)
+        assert fleet.roll_back(to_round=round_id).client_count == 4, "a repetition restores the profiles"
+        assert not cluster.admin.plan_rollback("chain", to_round=round_id).client_count
+        fleet.read_models()
+        fleet.run_rounds(1, indexes=[0])
+        assert len(fleet.models[0].lineage) == 4
+
+
+def test_inexact_copy_ends_without_the_input_and_a_repetition_adds_it(tmp_path):
+    with create_cluster(marker := tmp_path / "marker", 1) as cluster:
+        fleet = Fleet(cluster, "chain", 5)
+        round_id, expected = fleet.run_rounds(4), fleet.models[:4]
+        assert {"store-3", "store-4"} <= list_input_ids(expected[0])
+        fleet.run_rounds(2, is_corrupt=True)
+        cluster.admin.revoke_client("chain", "store-4")
+        del fleet.clients[4]
+        assert roll_back_while_unreadable(fleet, marker, round_id).inexact_count == 4
 
         for model, source in zip(fleet.read_models(), expected, strict=True):
-            assert list_input_ids(model) == list_input_ids(source) - {"store-3"}
+            assert list_input_ids(model) == list_input_ids(source) - {"store-3", "store-4"}
             assert not model.replacement.is_exact
+        cluster.admin.rotate_client("chain", "store-4")
         assert not fleet.roll_back(to_round=round_id).inexact_count
         assert list_contents(fleet.read_models()) == list_contents(expected)
         assert not cluster.admin.plan_rollback("chain", to_round=round_id).client_count

@@ -25,8 +25,8 @@ from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.plan import plan_repeat
 
 UNREADABLE_TIMEOUT_S = 600.0
-"""An input whose reads fail this long counts as lost: a pending rollback blocks its clients, expiry and
-backups. With a quorum, that takes failed reads on more than a minority of the nodes."""
+"""A rollback waits no longer for an input, since it blocks expiry and backups. With a quorum, that takes
+failed reads on more than a minority of the nodes."""
 _READ_BYTES = 16 * 2**20
 _CONCURRENT_READ_COUNT = 3
 
@@ -119,6 +119,8 @@ class ModelCopier:
         self._read_errors: dict[int, FedkinError] = {}
         self._failure_times_s: dict[int, float] = {}
         """By upload id, the first failure since the last successful read."""
+        self.overdue_ids: set[int] = set()
+        """The uploads that are not lost, and have been unreadable for `UNREADABLE_TIMEOUT_S`."""
 
     async def inspect_inputs(self, reader: UploadReader, plans: Sequence[CopyPlan]) -> None:
         """Read what `plans` need. An unreadable input fails only the copies that have it."""
@@ -139,6 +141,7 @@ class ModelCopier:
                     self._record_failure(upload.upload_id, result)
                 else:
                     self._failure_times_s.pop(upload.upload_id, None)
+                    self.overdue_ids.discard(upload.upload_id)
             payloads = {upload: result for upload, result in results if not isinstance(result, FedkinError)}
             self._inspected.update(await asyncio.to_thread(self._inspect_payloads, payloads))
 
@@ -151,7 +154,9 @@ class ModelCopier:
         indexes = [federation.clients[upload.client_id].index for upload in plan.inputs]
         own_upload, profile = plan.own_upload, b""
         for upload in plan.inputs if plan.needs_inputs else ():
-            if error := self._read_errors.get(upload.upload_id):
+            if plan.is_exact and upload.upload_id in self.overdue_ids:
+                own_upload = None  # Only its profile needs the input, so it is no neighbor until it uploads.
+            elif error := self._read_errors.get(upload.upload_id):
                 raise error
         if own_upload and plan.needs_profile:
             profile = restore_profile(
@@ -187,8 +192,11 @@ class ModelCopier:
 
     def _record_failure(self, upload_id: int, error: FedkinError) -> None:
         failed_at = self._failure_times_s.setdefault(upload_id, time.monotonic())
-        is_lost = time.monotonic() > failed_at + UNREADABLE_TIMEOUT_S
-        self._read_errors[upload_id] = UploadLostError([upload_id]) if is_lost else error
+        self._read_errors[upload_id] = error
+        if isinstance(error, UploadLostError):
+            self.overdue_ids.discard(upload_id)
+        elif time.monotonic() > failed_at + UNREADABLE_TIMEOUT_S:
+            self.overdue_ids.add(upload_id)
 
     def _inspect_payloads(self, payloads: dict[Upload, Bytes]) -> dict[int, InspectedUpload]:
         shapes = self._runtime.shapes

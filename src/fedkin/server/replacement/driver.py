@@ -8,6 +8,7 @@ import structlog
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import CopiedModelsRecord, encode_record
 from fedkin.ledger.replacement_types import CopiedModel
+from fedkin.ledger.state import Upload
 from fedkin.protocol.concurrency import gather_calls
 from fedkin.protocol.errors import FedkinError, InvalidRequestError, UnavailableError
 from fedkin.server.holder.reader import UploadLostError, UploadReader
@@ -90,11 +91,7 @@ class RollbackDriver(Job):
     async def _commit_copies(self, found: Sources, sources: list[Source]) -> dict[str, Exception]:
         """Return the errors by client_id. A lost input is removed from `found`, for the next step."""
         federation = self._runtime.federation
-        plans = [
-            plan_copy(federation, source.client, source, found.uploads)
-            for source in sources
-            if source.client.is_fenced
-        ]
+        plans = [self._plan_copy(found, source) for source in sources if source.client.is_fenced]
         await self._copier.inspect_inputs(self._reader, plans)
         errors: dict[str, Exception] = {}
 
@@ -108,12 +105,7 @@ class RollbackDriver(Job):
             except UploadLostError as error:
                 for upload_id in error.upload_ids:
                     if upload := found.uploads.pop(upload_id, None):
-                        _logger.error(
-                            "rollback_input_omitted",
-                            federation=federation.name,
-                            client_id=upload.client_id,
-                            sequence=upload.sequence,
-                        )
+                        _log_omission(upload)
             except Exception as error:
                 errors[plan.client.client_id] = error
             return None
@@ -131,6 +123,19 @@ class RollbackDriver(Job):
                     errors[client_id] = InvalidRequestError("the ledger rejected the copy as invalid")
         return errors
 
+    def _plan_copy(self, found: Sources, source: Source) -> CopyPlan:
+        """An inexact copy needs a new digest, so it cannot have an input that stays unreadable."""
+        federation, uploads = self._runtime.federation, found.uploads
+        while not (plan := plan_copy(federation, source.client, source, uploads)).is_exact and (
+            overdue := [each for each in plan.inputs if each.upload_id in self._copier.overdue_ids]
+        ):
+            input_ids = source.model.get_upload_ids() if source.model else []
+            uploads = {
+                key: uploads[key] for key in input_ids if key in uploads and uploads[key] not in overdue
+            }
+            _log_omission(overdue[0])
+        return plan
+
     def _create_record(self, copies: list[CopiedModel]) -> CopiedModelsRecord:
         federation = self._runtime.federation
         return CopiedModelsRecord(
@@ -140,6 +145,15 @@ class RollbackDriver(Job):
             get_time_ms(),
             self._rollback.generation,
         )
+
+
+def _log_omission(upload: Upload) -> None:
+    _logger.error(
+        "rollback_input_omitted",
+        federation=upload.federation,
+        client_id=upload.client_id,
+        sequence=upload.sequence,
+    )
 
 
 def _split_copies(copies: list[CopiedModel]) -> list[list[CopiedModel]]:

@@ -250,10 +250,15 @@ def _is_current_rollback(copy: CopyPlan) -> bool:
     source_ids = source.model.get_upload_ids() if source.model else []
     source_ids += [source.upload.upload_id] if source.upload else []
     has_same_inputs = {each.upload_id for each in copy.inputs} <= input_ids <= set(source_ids)
-    return (has_same_inputs or source.is_expired) and any(
-        (last.kind, last.source_version, last.version, last.sequence)
-        == ("rollback", source.version, client.version, client.highest_sequence)
-        for last in client.replacements[-1:]
+    lacks_profile = copy.own_upload and not client.upload  # An input was unreadable.
+    return (
+        (has_same_inputs or source.is_expired)
+        and not lacks_profile
+        and any(
+            (last.kind, last.source_version, last.version, last.sequence)
+            == ("rollback", source.version, client.version, client.highest_sequence)
+            for last in client.replacements[-1:]
+        )
     )
 
 
