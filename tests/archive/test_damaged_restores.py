@@ -1,5 +1,6 @@
 """A restore checks before it deletes, says what it leaves out, and leads to no deletion of the only copy."""
 
+import itertools
 import shutil
 
 import pytest
@@ -10,11 +11,12 @@ from tests.archive.backup_checks import (
     Fleet,
     create_cluster,
     flip_bit,
+    make_unreadable,
     restore_archive,
     restore_rehearsal,
     set_faults,
 )
-from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request
+from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request, unmount_archive
 from tests.archive.test_continuous_backup import list_objects, wait_for_backfill, wait_for_backup
 from tests.archive.test_successive_backups import count_backups
 from tests.transfer.commands import resume_federation, run_command, suspend_federation
@@ -73,6 +75,37 @@ def test_damaged_backup_replaces_nothing_and_its_restore_names_the_loss(tmp_path
         fleet.check_rows(restored, [("a", 3), ("c", 3)])
         wait_until(lambda: has_logged(restored, "backup_kept"), "the source is judged")
         assert count_backups(archive) == 2
+
+
+@pytest.mark.parametrize("kind", ["segment", "manifest"])
+def test_restore_with_accept_missing_omits_an_unreadable_object(tmp_path, kind):
+    with create_cluster(archive := tmp_path / "archive") as owner:
+        sync_in_steps(owner, fleet := Fleet.create(owner), "abc", "abc", "abc", "c")
+    make_unreadable(path := list_objects(archive, kind)[0 if kind == "segment" else -1])
+    with create_cluster(archive) as cluster:
+        assert path.name in restore_archive(cluster, "--accept-missing")
+        resume_federation(cluster, "chain", "--accept-missing")
+        fleet.check_rows(cluster, itertools.product("abc", (3, 4)))
+
+
+def test_backfill_waits_for_an_unreadable_object_until_the_operator_accepts_its_loss(tmp_path):
+    def wait_for_error(text):
+        wait_until(lambda: text in str(get_cluster_status(cluster)["archive"]["backup_errors"]), text)
+        assert cluster.admin.get_phase("chain").backfill
+
+    with create_cluster(archive := tmp_path / "archive") as owner:
+        sync_in_steps(owner, fleet := Fleet.create(owner), "abc", "abc", "abc")
+    make_unreadable(path := list_objects(archive, "segment")[0])
+    with create_cluster(archive) as cluster:
+        restore_from_archive(cluster.admin, "chain")
+        resume_federation(cluster, "chain")
+        wait_for_error(path.name)
+        with unmount_archive(cluster):  # An outage of the whole archive is no reason to omit an object.
+            assert send_admin_request(cluster, "PUT", "/archive-restore?accepts_missing=1").status == 204
+            wait_for_error("chain: cannot")
+        assert path.name in restore_archive(cluster, "--accept-missing")
+        fleet.check_rows(cluster, itertools.product("abc", (3, 4)))
+        assert len(cluster.admin.get_restore_report("chain").omissions) == 1
 
 
 def test_backup_that_is_far_behind_replaces_only_after_a_statement(tmp_path):

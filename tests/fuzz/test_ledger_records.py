@@ -177,6 +177,7 @@ def generate_records(driver):
     old_model = msgspec.msgpack.encode(replace(models[0], round_id=get_lifecycle("g").import_position + 1))
     yield records.BackfillUploadsRecord("g", uploads[:1], (0, 1), get_lifecycle("g").history_key)
     yield records.BackfillModelsRecord("g", [old_model], 1, True, get_lifecycle("g").history_key)
+    yield records.AcceptMissingRecord("g", get_lifecycle("g").import_position)
     yield records.OmissionRecord("g", get_lifecycle("g").import_position, Omission("an upload", True))
     yield driver.create_upload("a", 2, [4], federation="g")
     attempt_id, tensor_list = (

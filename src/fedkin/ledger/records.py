@@ -414,6 +414,13 @@ class OmissionRecord(_Record, frozen=True):
     omission: Omission
 
 
+class AcceptMissingRecord(_Record, frozen=True):
+    """From level 2. The operator lets the import at `import_position` omit unreadable objects."""
+
+    federation: str
+    import_position: Counter
+
+
 class CopiedDiskRecord(_Record, frozen=True):
     """A quorum has started on copies of its data directories. Without `timeline_id`, only one node has."""
 
@@ -652,6 +659,7 @@ Record: TypeAlias = (
     | BackfillUploadsRecord
     | BackfillModelsRecord
     | OmissionRecord
+    | AcceptMissingRecord
 )
 
 

@@ -113,6 +113,8 @@ class ImportProgress(msgspec.Struct, array_like=True):
     """By `expiry_age_s`, the highest round id of an imported upload."""
     omissions: list[Omission] = []
     """Empty before level 2."""
+    accepts_missing: bool = False
+    """See `AcceptMissingRecord`."""
 
     def get_upload_id(self, source_upload_id: int) -> int:
         """Return the id here. For an upload that is not imported, it is 0 or no id of this federation."""

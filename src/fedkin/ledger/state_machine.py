@@ -7,6 +7,7 @@ from fedkin.ledger.levels import find_entry_level
 from fedkin.ledger.outcomes import Changes, Outcome, Verdict
 from fedkin.ledger.records import (
     FORMAT_VERSION,
+    AcceptMissingRecord,
     ArchiveRecord,
     AuditRecord,
     BackfillModelsRecord,
@@ -194,6 +195,8 @@ class StateMachine:
                 return Outcome(imports.apply_rows(state, changes, record))
             case ImportPageRecord():
                 return Outcome(imports.apply_page(state, changes, record))
+            case AcceptMissingRecord():
+                return Outcome(imports.apply_accept_missing(state, changes, record))
             case OmissionRecord():
                 return Outcome(imports.apply_omission(state, changes, record))
             case BackfillStartRecord():

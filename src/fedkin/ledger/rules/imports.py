@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import (
+    AcceptMissingRecord,
     ImportedUpload,
     ImportPageRecord,
     ImportRowsRecord,
@@ -206,6 +207,16 @@ def apply_omission(state: LedgerState, changes: Changes, record: OmissionRecord)
     if omission in progress.omissions:
         return Verdict.DUPLICATE
     progress.omissions.append(omission)
+    changes.federation_names.add(federation.name)
+    return Verdict.APPLIED
+
+
+def apply_accept_missing(state: LedgerState, changes: Changes, record: AcceptMissingRecord) -> Verdict:
+    if not ((federation := state.federations.get(record.federation)) and federation.lifecycle.imported):
+        return Verdict.UNKNOWN_TARGET
+    if federation.lifecycle.import_position != record.import_position:
+        return Verdict.PREDECESSOR_CHANGED
+    federation.lifecycle.imported.accepts_missing = True
     changes.federation_names.add(federation.name)
     return Verdict.APPLIED
 

@@ -5,6 +5,7 @@ import time
 
 from msgspec.structs import replace
 
+from fedkin.ledger.records import AcceptMissingRecord
 from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
@@ -15,9 +16,11 @@ from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, 
 from fedkin.server.backup.formats import BackupId, Manifest, get_object_number
 from fedkin.server.backup.predecessors import find_source_backup
 from fedkin.server.backup.restore_source import find_omissions
+from fedkin.server.backup.restorer import find_restored_backup
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
+from fedkin.server.transfer.import_steps import commit_import_record
 from fedkin.server.transfer.importer import Importer
 from fedkin.server.transfer.take_over import TakeOverService
 
@@ -49,7 +52,12 @@ class RestoreStarter:
 
         Return False, and change nothing, if the check of the backup still runs after `timeout_s`.
         """
-        directory, manifest = await self._find_backup(name, origin_id, skipped_count)
+        await self._node.admin.wait_until_current()
+        old = self._context.state.federations.get(name)
+        is_resumed = old and old.lifecycle.generation > 1 and not (replaced_history_id or skipped_count)
+        if accepts_missing and is_resumed and await self._record_accept_missing(name):
+            return True
+        directory, manifest = await self._find_backup(name, origin_id, skipped_count, accepts_missing)
         definition, backup_id = await directory.read_definition(manifest), directory.backup_id
         source_id = definition.source_id + ARCHIVE_SOURCE_MARKER + backup_id.format_name().removeprefix(name)
         await self._node.admin.wait_until_current()
@@ -57,6 +65,8 @@ class RestoreStarter:
         if old := state.federations.get(name):
             if get_history_id(self._context.config.cluster_id, state, old) != replaced_history_id:
                 _check_same_import(old, source_id, manifest)
+                if accepts_missing:
+                    await self._record_accept_missing(name)
                 return True
             if not accepts_missing:
                 self._check_current(old, backup_id, manifest, skipped_count)
@@ -73,10 +83,22 @@ class RestoreStarter:
         definition = replace(definition, name=name, source_id=source_id, base=None)
         time_ms = await self._take_over.check_replacement(name, replaced_history_id, None)
         await Importer(self._node).start_import(definition, replaced_history_id, precondition, time_ms)
+        if accepts_missing:
+            await self._record_accept_missing(name)
+        return True
+
+    async def _record_accept_missing(self, name: str) -> bool:
+        """Return False if no restore of the federation is running, or if the ledger cannot record it."""
+        state = self._context.state
+        federation = state.federations.get(name)
+        if not (federation and find_restored_backup(federation) and state.cluster.level >= 2):
+            return False
+        record = AcceptMissingRecord(name, federation.lifecycle.import_position)
+        await commit_import_record(self._context, record)
         return True
 
     async def _find_backup(
-        self, name: str, origin_id: str, skipped_count: int
+        self, name: str, origin_id: str, skipped_count: int, accepts_missing: bool
     ) -> tuple[BackupDirectory, Manifest]:
         backup_ids = [
             each
@@ -89,7 +111,8 @@ class RestoreStarter:
                 f"{', '.join(origin_ids)}"
             )
         backup_count = 0
-        for directory in (BackupDirectory(self._store, each) for each in reversed(backup_ids)):
+        for backup_id in reversed(backup_ids):
+            directory = BackupDirectory(self._store, backup_id, omits_unreadable=accepts_missing)
             try:
                 manifest = await directory.find_latest_manifest()
             except ArchiveContentError as error:

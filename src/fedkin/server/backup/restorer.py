@@ -67,7 +67,8 @@ class Restorer:
         self._history_id = get_history_id(node.config.cluster_id, node.context.state, federation)
         self._import_position = federation.lifecycle.import_position
         self._store = store
-        self._directory = BackupDirectory(store, backup_id)
+        accepts_missing = federation.lifecycle.imported.accepts_missing
+        self._directory = BackupDirectory(store, backup_id, omits_unreadable=accepts_missing)
         self._importer = BackfillImporter(node, self._import_position)
         self._batch_slots = asyncio.Semaphore(_CONCURRENT_BATCH_COUNT)
 
