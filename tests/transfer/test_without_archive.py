@@ -455,3 +455,16 @@ def test_rotation_of_a_list_on_rolled_back_disks_readmits_no_client(revoking_fil
         resume_federation(cluster, "chain", "--trust-credentials")
         assert "Left revoked" in run_command(cluster, *rotation)
         get_status(cluster)
+
+
+def test_source_of_a_move_repeats_the_saved_settings_of_its_destination(first, second, name, path, tmp_path):
+    paths = [
+        shutil.copy(each.admin_path, tmp_path / f"{index}.toml") for index, each in enumerate((first, second))
+    ]
+    with AdminClient.from_file(paths[0]) as source, AdminClient.from_file(paths[1]) as destination:
+        transfer.move_federation(source, destination, name, second.endpoints, None)
+        destination.update_settings(name, {"token_lifetime_s": 86_400})
+        for admin in destination, source:
+            admin.suspend_federation(name)
+        source.resume_federation(name, confirm=name, take_over=True, trust_credentials=True)
+    assert first.admin.get_federation(name).settings.token_lifetime_s == 86_400

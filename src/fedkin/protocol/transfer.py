@@ -360,3 +360,8 @@ def get_cluster_id(history_id: str) -> str:
 def is_move_source(source_id: str) -> bool:
     """A move's `source_id` is a history id. A backup's has one more part."""
     return source_id.count("-") == 2
+
+
+def get_source_history_id(source_id: str) -> str:
+    """Return the history from which a move or a backup was read."""
+    return source_id if is_move_source(source_id) else get_backup_history_id(source_id)

@@ -11,7 +11,14 @@ from fedkin.protocol.extensions import Extension, count_missing_extensions
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
 from fedkin.protocol.take_over import describe_unknown_changes, list_changed_settings, merge_settings
-from fedkin.protocol.transfer import COUNTER_MARGIN, HistoryId, PhaseStatus, get_cluster_id
+from fedkin.protocol.transfer import (
+    COUNTER_MARGIN,
+    HistoryId,
+    PhaseStatus,
+    get_cluster_id,
+    get_source_history_id,
+    is_same_import,
+)
 
 
 @dataclass
@@ -30,6 +37,8 @@ class LocalChanges:
     settings_generation: int = 0
     history_id: str = ""
     """In which `settings_generation` counts."""
+    source_id: str = ""
+    """Of that history's import, if any."""
     unconfirmed_ids: set[str] = field(default_factory=set)
     """The clients that only another cluster's unresumed copy has changed, which may have been a test."""
     extensions: list[Extension] = field(default_factory=list)
@@ -89,7 +98,9 @@ class MissingChanges:
             return None
         if not status.has_served:
             return local.settings
-        # Only a rollback of its disks makes it older. Each import counts the generations anew.
+        if is_same_import(get_source_history_id(local.source_id), status.history_id):
+            return local.settings  # A move or restore of this copy has served since.
+        # Otherwise only a rollback of its disks makes it older. Each import counts the generations anew.
         saved_id, own_id = HistoryId.parse_text(local.history_id), HistoryId.parse_text(status.history_id)
         is_later = saved_id.cluster_id == own_id.cluster_id and (
             (saved_id.import_position, local.settings_generation)

@@ -99,6 +99,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
         )
         changes.extension_count, changes.rollback_log = self.extension_count, self.rollback_log
         changes.settings_generation, changes.history_id = self.settings_generation, self.history_id
+        changes.source_id = self.source_id
         for client in clients:
             if client.erased_sequence < self.undated_erasures.get(client.client_id, 0):
                 changes.add_states({client.client_id: CredentialState(0, 0, None, 1)})

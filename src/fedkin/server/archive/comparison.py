@@ -10,8 +10,7 @@ from fedkin.protocol.transfer import (
     ExportSummary,
     HistoryId,
     PhaseStatus,
-    get_backup_history_id,
-    is_move_source,
+    get_source_history_id,
 )
 from fedkin.server.archive.chains import may_continue_chain
 from fedkin.server.archive.objects import ArchiveObjects
@@ -41,8 +40,7 @@ async def compare_with_chain(
     count = count_missing_extensions(status.extensions, head.extensions, head.extension_count)
     plan = replace(plan, missing_extension_count=count)
     if imported and imported.summary and not status.has_served:
-        source_id = imported.source_id
-        history_id = source_id if is_move_source(source_id) else get_backup_history_id(source_id)
+        history_id = get_source_history_id(imported.source_id)
         if not await _has_history(objects, head, status, history_id, imported.summary):
             cause = "it has no record of the cluster's history from which the backup was read"
             return replace(
