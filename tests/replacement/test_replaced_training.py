@@ -5,6 +5,7 @@ import random
 import sys
 import time
 import zlib
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -17,6 +18,7 @@ from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.rollback_log import LoggedRollback, decode_scope, merge_rollbacks
 from fedkin.server.replacement.scopes import add_versions, encode_scope
 from fedkin.testing import LocalCluster
+from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.replacement.fleet import Fleet, list_contents, list_refusals
 from tests.replacement.test_points import create_skewed_cluster, get_separated_time
 from tests.replacement.test_repetition import create_corrupt_backup, restore_backup
@@ -146,6 +148,48 @@ def test_repeated_rollback_covers_a_client_from_an_earlier_suspension(cluster, n
     cluster.admin.enroll_clients(name, ["new"])
     resume_federation(cluster, name)
     assert list_refusals(fleet) == [True] * 3
+
+
+@pytest.mark.parametrize("cause", ["repetition", "discard", "rollback", "erasure"])
+def test_suspended_copy_refuses_the_training_of_a_cluster_that_served_meanwhile(cause, tmp_path):
+    with (
+        LocalCluster(1, archive=tmp_path / "archive") as first,
+        LocalCluster(1, archive=tmp_path / "archive") as second,
+    ):
+        first.create_federation("chain", create_parameters(size=4))
+        client = RawClient.enroll(first, "chain", "store")
+        client.send("PUT", "/uploads/1?return=model", create_body(1, size=4))
+        first.admin.suspend_federation("chain")
+        run_command(first, "federation", "backup", "chain", tmp_path / "backup")
+        restore_backup(second, "chain", tmp_path / "backup")
+        round_id, moved = (
+            second.admin.get_phase("chain").round_id,
+            RawClient(second, client.token, client.prefix),
+        )
+        version = moved.send("PUT", "/uploads/2?return=model", create_body(2, size=4)).headers[
+            "fedkin-version"
+        ]
+        if cause == "repetition":
+            second.admin.rollback_federation("chain", confirm="chain", to_round=round_id)
+        second.admin.suspend_federation("chain")
+        if cause == "rollback":
+            first.admin.rollback_federation("chain", confirm="chain", to=time.time())
+        elif cause == "erasure":
+            credentials = first.admin.generate_credentials("chain", "store")
+            with suppress(ConflictError):  # Both are applied here, and report the other owner.
+                first.admin.erase_client("chain", "store", confirm="store")
+            with suppress(ConflictError):
+                first.admin.register_credentials("chain", [credentials], replace=True)
+            client = RawClient(first, credentials.token, client.prefix)
+        resume_federation(first, "chain", "--accept-missing", *["--discard-training"] * (cause == "discard"))
+        assert client.send("GET", "").json["has_unread_rollback"]
+
+        def send_upload(base_version):
+            headers = {"Fedkin-Base-Version": base_version}
+            return client.send("PUT", "/uploads/3", create_body(3, size=4), headers=headers)
+
+        send_upload(version).assert_error(409, "model_replaced")
+        assert send_upload(client.send("GET", "/model").headers["fedkin-version"]).status == 200
 
 
 def test_dry_run_accepts_the_mask_of_clients_that_are_not_added_yet(cluster, name):

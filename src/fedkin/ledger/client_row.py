@@ -167,7 +167,9 @@ class ClientQueries(CredentialFields):
         # A restore loses the reads after its backup.
         mark, versions = self.restore_mark, [each.version for each in self.replacements[-1:]]
         is_repeated = rollback_version not in (*versions, self.first_unerased_version)
-        is_restored = is_repeated or bool(mark and rollback_version <= mark.version)
+        is_restored = mark is not None and (
+            rollback_version <= mark.version or (is_repeated and rollback_version < mark.sequence_floor)
+        )
         status = ClientStatus(
             self.client_id,
             sequence,

@@ -251,6 +251,8 @@ def raise_counters(
     for client, sequence, version in zip(clients, sequences.tolist(), versions.tolist(), strict=True):
         if (mark := client.restore_mark) and keeps_marks:
             client.restore_mark = replace(mark, sequence_floor=floor)
+            if state.cluster.level >= 2:
+                _raise_refusals(client, max(mark.sequence_floor, mark.version + 1), max(floor, version + 1))
         else:
             is_enrolled_later = mark.is_enrolled_later if mark else is_enrollment
             client.restore_mark = RestoreMark(sequence, version, floor, is_enrolled_later=is_enrolled_later)
@@ -266,3 +268,14 @@ def raise_counters(
     if has_model.any():
         models = (bytearray(array.view(np.uint8).data) for array in table.copy_models(first_index))
         changes.rounds.append(AppliedRound(bytearray(), bytearray(), *models))
+
+
+def _raise_refusals(client: Client, first_version: int, version: int) -> None:
+    """A rollback or an erasure in the suspension also replaces the versions of a copy that served meanwhile.
+
+    `first_version` is the one that the suspension began with, and `version` the one that it ends with.
+    """
+    if client.min_base_version >= first_version and not client.is_fenced:
+        client.min_base_version = version
+    if (client.erasure_floor_version or 0) >= first_version:
+        client.erasure_floor_version = version
