@@ -11,12 +11,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | Lead | Evidence |
 |---|---|
 
-## Backup
-
-| Lead | Evidence |
-|---|---|
-| After a move to another archive, deleting the source deletes its backup while the destination's first one may be incomplete | Read |
-
 ## Rollback and erasure
 
 | Lead | Evidence |

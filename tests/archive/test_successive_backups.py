@@ -10,6 +10,7 @@ import pytest
 from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_uploads
 from fedkin.cluster.local.node_process import wait_until
+from fedkin.protocol.errors import ConflictError
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request
 from tests.archive.test_continuous_backup import (
@@ -33,7 +34,8 @@ from fedkin.cli import main
 from fedkin.server.archive import backup_lag
 from fedkin.server.backup.draft import Draft
 from fedkin.server.transfer import exporter
-exporter.MIN_BACKFILL_UPLOAD_COUNT, exporter.ROWS_PER_PAGE = 1, 50
+from fedkin.server.operations import admin
+exporter.MIN_BACKFILL_UPLOAD_COUNT, admin.MIN_BACKFILL_UPLOAD_COUNT, exporter.ROWS_PER_PAGE = 1, 1, 50
 backup_lag._ARCHIVE_INTERVALS_PER_BACKUP = 5
 async def copy_page_or_stall(draft, cursor, copy_page=Draft.copy_backfill_page):
     if cursor.upload_id and pathlib.Path(draft._context.config.archive, "stall").exists():
@@ -190,5 +192,29 @@ main()
         wait_for_incomplete_backup(destination)
         kill_nodes(source)
     with restore_archive(archive) as restored:
+        wait_for_backfill(restored)
+        assert read_history(restored, clients, sync_count=SYNC_COUNT) == expected
+
+
+def test_source_of_a_move_stays_until_the_destination_has_a_complete_backup(tmp_path):
+    def interrupt_wait(text):
+        if "continuous backup" in text:
+            raise Interruption
+
+    (other_archive := tmp_path / "other").mkdir()
+    with start_site(tmp_path / "archive") as source, start_site(other_archive) as destination:
+        clients = create_long_history(source, "chain", SYNC_COUNT)
+        expected = read_history(source, clients, sync_count=SYNC_COUNT)
+        (other_archive / "stall").touch()
+        arguments = source.admin, destination.admin, "chain", destination.endpoints, None
+        with pytest.raises(Interruption):
+            transfer.move_federation(*arguments, interrupt_wait)
+        with pytest.raises(ConflictError):
+            source.admin.delete_federation("chain", confirm="chain")
+        (other_archive / "stall").unlink()
+        transfer.move_federation(*arguments)
+        assert not get_cluster_status(destination)["archive"]["incomplete_backups"]
+        source.admin.delete_federation("chain", confirm="chain")
+    with restore_archive(other_archive) as restored:
         wait_for_backfill(restored)
         assert read_history(restored, clients, sync_count=SYNC_COUNT) == expected

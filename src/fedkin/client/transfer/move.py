@@ -18,7 +18,7 @@ from fedkin.client.transfer.page_streams import (
     ImportStream,
     ProgressCallback,
 )
-from fedkin.client.transfer.source_backup import wait_for_source_backup
+from fedkin.client.transfer.source_backup import wait_for_destination_backup, wait_for_source_backup
 from fedkin.protocol.errors import ConflictError, FedkinError
 from fedkin.protocol.messages import Location
 from fedkin.protocol.transfer import (
@@ -82,6 +82,7 @@ def move_federation(
         )
     pause_s = time.monotonic() - paused_at
     _copy_backfill(source, destination, name, on_progress)
+    wait_for_destination_backup(source, destination, name, on_progress)
     on_progress("Confirming the move to the source")
     status = _get_source_phase(source, name, location.cluster_id)
     if status.phase != "moved":

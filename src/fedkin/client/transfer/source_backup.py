@@ -1,10 +1,12 @@
-"""Lets a move's source back up the rows that the destination receives only in its backfill."""
+"""Lets a move wait for the continuous backups, so that one of them has the old rows at any time."""
 
+import itertools
 import time
 
 from fedkin.client.admin import AdminClient
 from fedkin.client.transfer.page_streams import ProgressCallback
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
+from fedkin.protocol.errors import UnavailableError
 
 _POLL_INTERVAL_S = 0.5
 
@@ -23,4 +25,28 @@ def wait_for_source_backup(source: AdminClient, name: str, on_progress: Progress
                 "uploads until the backfill has ended"
             )
             return
+        time.sleep(_POLL_INTERVAL_S)
+
+
+def wait_for_destination_backup(
+    source: AdminClient, destination: AdminClient, name: str, on_progress: ProgressCallback
+) -> None:
+    """With another archive, which can have the same URL, the deletion of the source deletes its backup."""
+    if not (source_archive := source.get_cluster_status().archive):
+        return
+    for attempt_index in itertools.count():
+        destination.get_phase(name)  # Unlike the status, it is linearizable.
+        archive = destination.get_cluster_status().archive
+        if not archive or name not in archive.incomplete_backups:
+            return
+        if archive.errors and archive.url == source_archive.url:  # A shared archive's outage blocks no move.
+            return
+        errors = [*archive.errors.values(), *archive.backup_errors.values()]
+        if errors and archive.backup_lags_s.get(name, 0.0) > MAX_BACKUP_LAG_S:
+            raise UnavailableError(
+                f"the destination serves federation {name!r}, but cannot back it up: {errors[0]}. Repair "
+                "its archive, and repeat the command"
+            )
+        if not attempt_index:
+            on_progress("The destination serves. Waiting until its continuous backup is complete")
         time.sleep(_POLL_INTERVAL_S)

@@ -1,0 +1,13 @@
+# Deleting a move's source deletes the only complete backup
+
+**Found by** an independent tester (a model), by reading the fixes of the continuous backup.
+
+**Symptom.** `move` returned while the first backup in the destination's own archive was incomplete. The operator then deletes the source's copy, as documented, and with it that archive's backup. A loss of the destination would have lost the old rows.
+
+**Cause.** The move was confirmed once the destination's nodes had all rows, whatever its backup had.
+
+**Fix.** If both clusters have an archive, `move` confirms the move only once the destination's backup is complete. Until then the source refuses its deletion, from 4,096 uploads on; a smaller backup is complete with its first manifest. Comparing the archives' URLs was rejected, since two sites can use one path.
+
+**Cost.** The command lasts as long as that backup takes, while the destination serves. It fails if that archive has failed for 60 s. The first version also failed during the outage of a shared archive, which an existing test allows, so that case does not wait.
+
+**Test.** `test_source_of_a_move_stays_until_the_destination_has_a_complete_backup` in `tests/archive/test_successive_backups.py`.
