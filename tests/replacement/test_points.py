@@ -214,15 +214,24 @@ def test_client_that_has_lost_its_state_is_refused_once(cluster, name, tmp_path)
         client.sync(parameters)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows that the clock was slow")
-def test_time_after_which_a_since_corrected_clock_has_dated_all_uploads(tmp_path):
+RESTART_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart forgets the clock's step"
+)
+
+
+@pytest.mark.parametrize(
+    ("skew_s", "restarts"), [(-300, False), (300, False), pytest.param(-300, True, marks=RESTART_MARK)]
+)
+def test_time_after_which_a_since_corrected_clock_has_dated_all_uploads(tmp_path, skew_s, restarts):
     with create_skewed_cluster(skew_path := tmp_path / "skew") as cluster:
         fleet = Fleet(cluster, "chain", 1)
-        skew_path.write_text("-300")
+        skew_path.write_text(str(skew_s))
         fleet.run_rounds(1)
         expected, time_s = list(fleet.models), get_separated_time()
         fleet.run_rounds(1, is_corrupt=True)
         skew_path.write_text("0")
+        if restarts:
+            restart_nodes(cluster)
         with suppress(ConflictError):
             fleet.roll_back(to=time_s)
             assert list_contents(fleet.read_models()) == list_contents(expected)

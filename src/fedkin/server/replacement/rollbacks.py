@@ -202,7 +202,7 @@ class RollbackService:
             raise InvalidRequestError(f"the time is {lead_s:,.0f} s in the future: check its time zone")
         has_backfill = federation.lifecycle.pending_backfill
         await replica.sync_history()
-        skew_s = 0.0 if target.time_s is None else await measure_skew_s(self._context)
+        skew_s = 0.0 if target.time_s is None else await measure_skew_s(self._context, target.time_s)
         finder = PointFinder(replica.database.history, federation, last_upload_id, round_id)
         point = await asyncio.to_thread(finder.find_point, target, skew_s)
         if has_backfill and not _is_restored_state(federation, point.round_id):

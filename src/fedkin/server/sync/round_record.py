@@ -1,13 +1,12 @@
 """Commits the durable uploads of a round in one log entry."""
 
-import time
-
 from fedkin.attention.profiles import PROFILE_SIZE
 from fedkin.ledger.ledger import Ledger
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import RoundRecord
 from fedkin.ledger.row_types import NO_MODEL
 from fedkin.ledger.rules.rounds import ROUND_ROW_STRUCT, list_outcomes
+from fedkin.server.runtime.wall_clock import assign_time_s
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.distribution import Placement
 from fedkin.server.sync.pending import PendingUpload
@@ -67,4 +66,4 @@ def create_round_record(uploads: list[PendingUpload], placements: list[Placement
     suffixes = {
         index: suffix for index, upload in enumerate(uploads) if (suffix := upload.profile[PROFILE_SIZE:])
     }
-    return RoundRecord([*placements], time.time(), b"".join(rows), *pack_plans(plans), profiles, suffixes)
+    return RoundRecord([*placements], assign_time_s(), b"".join(rows), *pack_plans(plans), profiles, suffixes)
