@@ -20,7 +20,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| Behind nginx, a pause, a hold and 429 lose the client's deadline extension, and a 307 with `X-Forwarded-For` becomes 504 | Read |
 
 ## Weights
 

@@ -16,3 +16,9 @@ an expected failure.
 
 **Cost and limits.** Such clients get no definite refusal, and no retry time beyond the 30 s of `Retry-After`. A proxy
 that adds no header is not detected without `public_endpoint`.
+
+**Overloads.** The Python client reads only `code`, and waits beyond its timeout only for `overloaded` and `rate_limited`.
+So the fix made it give up behind nginx, and overloads were then exempted. That left a definite refusal from an
+overloaded node that had missed the upload. Now they get the status 504 too, and keep their code and retry time. The
+library does not trust a refusal from behind a proxy in any case. A 307 stays, since following it gives the true answer.
+`test_overload_behind_a_proxy_keeps_its_code_unless_the_upload_is_applied` shows it.

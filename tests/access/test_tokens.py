@@ -482,3 +482,22 @@ def test_federation_token_learns_neither_other_phases_nor_the_location_of_the_ar
                 response = RawClient(cluster, token).send(method, path)
                 assert response.json["archive_state"] == "pending"
                 assert str(tmp_path).encode() not in response.body
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan's cause is not filtered")
+def test_refused_deletion_does_not_show_the_archive_to_the_owner_of_one_federation(tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive") as cluster:
+        clusters.create_federation(cluster)
+        owner = RawClient(cluster, cluster.admin.create_token("alice", "owner", federation="chain")[0])
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+        generation = cluster.admin.get_phase("chain").generation
+        body = json.dumps({"expected_generation": generation, "discards_training": False}).encode()
+        requests = [("DELETE", "?confirm=chain"), ("POST", "/take-over", body)]
+        with clusters.unmount_archive(cluster):
+            wait_until(lambda: cluster.admin.get_cluster_status().archive.errors, "the archive fails")
+            for sender in (owner, RawClient(cluster, cluster.admin_token)):
+                for method, path, *content in requests:
+                    response = sender.send(method, f"/v1/federations/chain{path}", *content)
+                    response.assert_error(503, "unavailable")
+                    assert (str(tmp_path).encode() in response.body) == (sender is not owner)

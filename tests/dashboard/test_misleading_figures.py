@@ -1,4 +1,4 @@
-"""Figures that are outdated, hidden or undefined. The open bugs are expected failures."""
+"""Figures that are outdated, hidden or undefined."""
 
 import os
 import re
@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from fedkin import ConflictError
 from fedkin.testing import LocalCluster
 from tests.dashboard.pages import get_card, get_tile, open_dashboard, submit_text
 from tests.http.raw_client import RawClient
-from tests.server.test_documented_limits import mark_open
 from tests.server.test_slow_blends import create_patched_command
 from tests.transfer.commands import run_command
 
@@ -77,6 +77,9 @@ def test_client_stays_online_after_a_rollback_to_before_its_first_sync(page, clu
     first, _ = (cluster.create_client("f", name).sync(create_parameters(1)) for name in "ab")
     cluster.admin.rollback_federation("f", confirm="f", to_round=first.receipt.round_id)
     assert fetch_json(cluster, "/v1/federations/f/clients/b/history")["client"]["state"] == "online"
+    assert "never" not in run_command(cluster, "client", "list", "f")
+    with pytest.raises(ConflictError, match="no model yet"):
+        cluster.admin.check_first_model_source("f", "b", None)
     open_dashboard(page, cluster, "#/f")
     expect(get_card(page, "Clients").locator("tbody tr")).to_contain_text(["online", "online"])
     page.evaluate("location.hash = '#/f/b'")
@@ -139,7 +142,6 @@ def test_copied_model_has_no_self_weight_in_any_view(cluster):
     assert "Self weight 0.000" in run_command(cluster, "client", "show", "f", "new")
 
 
-@mark_open("a node has one purge state for all federations")
 def test_token_of_one_federation_sees_no_purge_of_another():
     statements = """
 import asyncio
@@ -153,3 +155,9 @@ Purge.run = lambda *arguments: asyncio.Event().wait()
         cluster.create_client("other", "a").sync(create_parameters(1))
         cluster.admin.erase_client("other", "a", confirm="a")
         assert viewer.send("GET", "/v1/cluster").json["nodes"][0]["purge_state"] != "pending"
+        assert cluster.admin.get_cluster_status().nodes[0].purge_state == "pending"
+        cluster.create_client("f", "a").sync(create_parameters(1))
+        cluster.admin.erase_client("f", "a", confirm="a")
+        assert (
+            viewer.send("GET", "/v1/cluster/overview").json["status"]["nodes"][0]["purge_state"] == "pending"
+        )

@@ -3,8 +3,10 @@
 import pytest
 
 from fedkin.server.http.admission import Admission, QueueFullError
+from fedkin.server.http.retry_schedule import RetrySchedule
 from fedkin.testing import LocalCluster
 from tests.http.raw_client import create_body
+from tests.http.test_admission import clock  # noqa: F401
 from tests.server.test_slow_blends import create_patched_command, enroll_client
 
 OVERLOAD_ON_MARKER = """
@@ -21,13 +23,14 @@ Admission.admit = admit
 
 
 def test_overload_behind_a_proxy_keeps_its_code_unless_the_upload_is_applied():
-    """Only `overloaded` makes the library wait beyond its timeout."""
+    """Only `overloaded` makes the library wait beyond its timeout. A node can have missed upload 2."""
     headers, body = {"X-Forwarded-For": "192.0.2.1"}, create_body(1, 10)
     with LocalCluster(1, node_command=create_patched_command(OVERLOAD_ON_MARKER)) as cluster:
         client = enroll_client(cluster)
         assert client.send("PUT", "/uploads/1", body, headers).status == 200
         (cluster.directory / "node-0" / "node.toml.full").touch()
-        client.send("PUT", "/uploads/2", body, headers).assert_error(503, "overloaded")
+        client.send("PUT", "/uploads/2", body, headers).assert_error(504, "overloaded", "proxy")
+        client.send("PUT", "/uploads/2", body).assert_error(503, "overloaded")
         client.send("PUT", "/uploads/1", body, headers).assert_error(504, "outcome_unknown")
 
 
@@ -42,3 +45,24 @@ def test_downloads_of_a_sole_federation_leave_the_administrator_a_bounded_allowa
         admission.finish_processing(admission.admit(None, "read", 2**20))
     with pytest.raises(QueueFullError):
         admission.admit(None, "read", 2**20)
+
+
+@pytest.mark.parametrize(("kind", "has_failed"), [("read", True), ("read", False), ("upload", True)])
+def test_stalled_requests_assign_no_retry_time_long_after_the_stall(clock, kind, has_failed):  # noqa: F811
+    """For 20 s, 200 requests arrive in each second, and four of the admitted ones end."""
+    admission = Admission(2**30, 1000.0, 8192)
+    federation = admission.register_request("f", 1)
+    reservations = [admission.admit(None, kind, 1, federation=federation) for _ in range(80)]
+    for _ in range(80):
+        clock.now += 0.25
+        admission.finish_processing(reservations.pop(), has_failed)
+        delays_s = [admission.reserve_retry_delay_s(kind, federation) for _ in range(50)]
+    assert max(delays_s) <= 10
+
+
+def test_timeouts_do_not_count_as_the_service_rate():
+    schedule = RetrySchedule()
+    for now in range(100):
+        schedule.reserve_delay_s(now / 4)
+        schedule.record_completion(now / 4, has_failed=True)
+    assert schedule.retry_interval_s == RetrySchedule().retry_interval_s

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import re
 
 import pytest
 from click.testing import CliRunner
@@ -166,3 +167,55 @@ StorageUsage._follow_expiries = lambda self: asyncio.Event().wait()
         wait_until(lambda: client.send("GET", "/uploads/3").status == 410, "three uploads have expired")
         cluster.admin.update_settings("limited", {"max_storage_bytes": 4 * UPLOAD_BYTES})
         send_sync(client, 5).assert_error(503, "upload_refused", "has not counted")
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_returning_node_accepts_its_first_upload_below_the_storage_limit(is_wiped):
+    """Its count starts late, and a wiped node never gets the old receipts."""
+    statements = """
+import asyncio
+from fedkin.cluster.history_exchange import HistoryExchange
+from fedkin.server.operations.service import SyncService
+from fedkin.server.state.storage_usage import StorageUsage
+
+has_upload = asyncio.Event()
+
+async def follow_expiries(self, original=StorageUsage._follow_expiries):
+    if self._context.config.node_index == 2:
+        await has_upload.wait()
+    await original(self)
+
+async def commit_upload(*arguments, original=SyncService._commit_upload, **options):
+    asyncio.get_running_loop().call_later(0.2, has_upload.set)
+    return await original(*arguments, **options)
+
+StorageUsage._follow_expiries, SyncService._commit_upload = follow_expiries, commit_upload
+HistoryExchange.run = lambda self: asyncio.Event().wait()
+from fedkin.server.operations import service
+service.UPLOAD_TIMEOUT_S = 30
+"""
+    with LocalCluster(3, node_command=create_patched_command(statements)) as cluster:
+        cluster.create_federation("limited", create_parameters(size=SIZE), upload_retention_s=1)
+        client = RawClient.enroll(cluster, "limited")
+        for sequence in range(1, 9):
+            wait_until(lambda sequence=sequence: send_sync(client, sequence).status == 200, "it is saved")
+        wait_until(lambda: client.send("GET", "/uploads/7").status == 410, "seven uploads have expired")
+        cluster.admin.update_settings("limited", {"max_storage_bytes": 4 * UPLOAD_BYTES})
+        trim_path = cluster.get_data_directory(0) / "trim-bound.1"
+        wait_until(trim_path.exists, "a wiped node needs a snapshot")
+        cluster.wipe_node(2) if is_wiped else cluster.stop_node(2)
+        cluster.start_node(2, wait=False)
+
+        def is_serving():
+            with contextlib.suppress(OSError):
+                return RawClient(cluster, node_index=2).send("GET", "/servingz").status == 200
+
+        def is_accepted():
+            response = send_sync(client.select_node(2), 9)
+            assert response.status == 200 or not re.search(b"counted|storage", response.body)
+            return response.status == 200
+
+        wait_until(is_serving, "node 2 serves", 120)
+        wait_until(is_accepted, "node 2 accepts the upload")
+        usages = RawClient(cluster, cluster.admin_token, node_index=2).send("GET", "/v1/usage").json
+        assert usages[0]["storage_bytes"] <= 2 * UPLOAD_BYTES

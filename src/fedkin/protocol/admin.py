@@ -110,6 +110,8 @@ class ClientSummary(Struct, CredentialFields, frozen=True):
     partition_time_ms: int = 0
     erasure_floor_version: int | None = None
     """See `CredentialState`."""
+    is_upload_undone: bool = False
+    """Whether a rollback has undone all of its uploads."""
 
 
 class RestoreGap(Struct, frozen=True):

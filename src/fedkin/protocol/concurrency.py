@@ -1,11 +1,24 @@
-"""Runs calls concurrently for a caller that may need only the first results."""
+"""Runs calls concurrently: in threads, or for a caller that may need only the first results."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterable, Iterator
-from contextlib import asynccontextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 ResultT = TypeVar("ResultT")
+
+
+class ThreadPool(ThreadPoolExecutor):
+    """At the system's limit of threads, its work waits for the threads that it has. It has at least one."""
+
+    def __init__(self, max_thread_count: int | None, name: str) -> None:
+        super().__init__(max_thread_count, name)
+        super()._adjust_thread_count()
+
+    def _adjust_thread_count(self) -> None:
+        with suppress(RuntimeError):  # `submit` has already queued the work.
+            super()._adjust_thread_count()
 
 
 @asynccontextmanager

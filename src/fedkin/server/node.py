@@ -5,10 +5,12 @@ import functools
 import math
 import os
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import UTC, datetime
 
 import structlog
+from msgspec.structs import replace
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.generations import apply_configured_members
@@ -197,17 +199,21 @@ class Node:
         )
 
     async def run(self) -> None:
-        """Join the cluster and serve until cancelled. A failed task stops the node, unless `jobs` runs it."""
-        context = self.context
+        """Join the cluster and serve until cancelled.
+
+        An exception in a task of the ledger, the log or the rounds stops the node. The others are restarted.
+        """
+        context, tasks = self.context, asyncio.TaskGroup()
+        start_task = functools.partial(self._start_restarted_task, tasks)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(context.jobs.run_task("caches", self.caches.run))
-                tasks.create_task(self._publish_status())
-                tasks.create_task(monitor_disk_space(context))
+            async with tasks:
+                start_task("caches", self.caches.run)
+                start_task("status", self._publish_status)
+                start_task("disk_space", monitor_disk_space, context)
                 await context.peers.start()
-                tasks.create_task(self._generation_check.run())
+                start_task("generation", self._generation_check.run)
                 tasks.create_task(self.logs.run())
-                tasks.create_task(offer_last_copies(context, self.logs.may_have_last_copies))
+                start_task("last_copies", offer_last_copies, context, self.logs.may_have_last_copies)
                 await self.logs.wait_until_joined()
                 context.ledger = Ledger(
                     self.logs,
@@ -226,32 +232,31 @@ class Node:
                 tasks.create_task(self._generation_check.verify_repeatedly())
                 if membership := self.logs.membership:
                     await confirm_disk(context, membership)
-                tasks.create_task(self._resize.run())
+                start_task("resize", self._resize.run)
                 if is_standby := not self.logs.is_acting:  # It copies the fragments before it registers.
                     self._start_disk_maintenance(tasks)
                 else:
                     await self._register_disk()
-                tasks.create_task(self._catch_up.run())
+                start_task("repair", self._catch_up.run)
                 tasks.create_task(self._directory_check.run())
                 await self._register_disk()
                 tasks.create_task(self._register_disk_after_standby())
-                tasks.create_task(self._trimmer.run())
+                start_task("trimming", self._trimmer.run)
                 await self.archive.wait_for_start_check()
                 _logger.info("node_serving", position=context.state.cluster.position)
-                tasks.create_task(report_progress(context))
+                start_task("progress", report_progress, context)
                 tasks.create_task(self.archive.run())
-                tasks.create_task(context.jobs.run_task("storage_usage", self.storage.run))
-                tasks.create_task(context.jobs.run_task("usage", self.usage.run))
-                tasks.create_task(mark_erased_inputs(context))
+                start_task("storage_usage", self.storage.run)
+                start_task("usage", self.usage.run)
+                start_task("erased_inputs", mark_erased_inputs, context)
                 tasks.create_task(release_old_inputs(context, self.storage, self.models.rebuild_model))
                 tasks.create_task(run_rollbacks(context, self.coordinator, self.reader))
                 if not is_standby:
                     self._start_disk_maintenance(tasks)
-                remove_old_segments = functools.partial(self._old_segments.remove_when_unused, context.peers)
-                tasks.create_task(context.jobs.run_task("old_segments", remove_old_segments))
+                start_task("old_segments", self._old_segments.remove_when_unused, context.peers)
                 tasks.create_task(self.coordinator.run())
                 tasks.create_task(self.stand_ins.run())
-                tasks.create_task(self.conversion.remove_retired_layouts())
+                start_task("retired_layouts", self.conversion.remove_retired_layouts)
                 await self._fatal_error
         finally:
             context.incarnation = 0
@@ -264,6 +269,7 @@ class Node:
         self.archive.handle_applied(record)
         self._catch_up.handle_applied(record)
         self.stale_reads.handle_applied(record, outcome)
+        self._purge.handle_applied(record)
         if isinstance(record, CopiedModelsRecord):
             self.caches.needs_warming = True
         if outcome.applied_round:
@@ -285,6 +291,7 @@ class Node:
         self.caches.needs_warming = True
         self._catch_up.handle_reset()
         self.stale_reads.handle_reset()
+        self._purge.handle_reset()
 
     def get_healthy_endpoints(self) -> list[str]:
         if self.config.public_endpoint:
@@ -306,8 +313,9 @@ class Node:
     def get_local_status(self) -> NodeStatus:
         return self._get_node_status(self.config.node_index)
 
-    async def get_cluster_status(self) -> ClusterStatus:
-        nodes = [self._get_node_status(index) for index in range(self.context.peers.node_count)]
+    async def get_cluster_status(self, federation: str | None = None) -> ClusterStatus:
+        """With `federation`, the nodes' `purge_state` covers only its purges."""
+        nodes = [self._get_node_status(index, federation) for index in range(self.context.peers.node_count)]
         spare_count = sum(node.state == "ready" for node in nodes) - get_quorum_size(len(nodes))
         state = self.context.state
         phases = {name: federation.lifecycle.phase for name, federation in sorted(state.federations.items())}
@@ -335,12 +343,17 @@ class Node:
     async def verify_uploads(self, after_upload_id: int, limit: int, shard: Shard) -> list[FragmentReport]:
         return await verify_uploads(self.context, self.reader, after_upload_id, limit, shard)
 
+    def _start_restarted_task(
+        self, tasks: asyncio.TaskGroup, kind: str, run: Callable[..., Awaitable[None]], *arguments: object
+    ) -> None:
+        tasks.create_task(self.context.jobs.run_task(kind, functools.partial(run, *arguments)))
+
     def _start_disk_maintenance(self, tasks: asyncio.TaskGroup) -> None:
-        context = self.context
+        context, start_task = self.context, functools.partial(self._start_restarted_task, tasks)
         tasks.create_task(collect_fragments(context, self._purge, lambda: self._old_segments.is_present))
-        tasks.create_task(self._scrubber.run())
-        tasks.create_task(scrub_history(context.replica, self.config.scrub_bytes_per_s))
-        tasks.create_task(recover_fragments(context.fragments, lambda: self._catch_up.is_complete))
+        start_task("fragment_scrub", self._scrubber.run)
+        start_task("history_scrub", scrub_history, context.replica, self.config.scrub_bytes_per_s)
+        start_task("recovery", recover_fragments, context.fragments, lambda: self._catch_up.is_complete)
 
     async def _register_disk(self) -> None:
         """Apply the whole log and register this node's disk. Only then may the node answer."""
@@ -395,6 +408,14 @@ class Node:
             )
 
     async def _publish_status(self) -> None:
+        try:
+            await self._update_status_repeatedly()
+        except Exception:  # The peers must not rely on an outdated status.
+            peers, self._ready_tick_count = self.context.peers, 0
+            peers.local_status = replace(peers.local_status, is_serving=False, has_quorum=False)
+            raise
+
+    async def _update_status_repeatedly(self) -> None:
         lag_estimator = LagEstimator()
         while True:
             statuses = self.context.peers.get_serving_nodes()
@@ -466,7 +487,7 @@ class Node:
             ),
         )
 
-    def _get_node_status(self, node_index: int) -> NodeStatus:
+    def _get_node_status(self, node_index: int, federation: str | None = None) -> NodeStatus:
         (report,) = self.context.state.cluster.nodes[node_index : node_index + 1] or [NodeState()]
         endpoint, zone = self.context.get_endpoint(node_index), self.context.peers.members[node_index].zone
         if not (status := self.context.peers.get_status(node_index)):
@@ -491,7 +512,9 @@ class Node:
             status.lost_upload_count,
             node_index in self._slow_nodes,
             self._purge.classify_progress(
-                min(each.purged_count for each in machines), any(each.has_purge_failed for each in machines)
+                min(each.purged_count for each in machines),
+                any(each.has_purge_failed for each in machines),
+                federation,
             ),
             zone,
             report.release,

@@ -8,7 +8,9 @@ import os
 import resource
 import signal
 import sys
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
+from itertools import starmap
 from pathlib import Path
 from typing import TextIO, cast
 
@@ -22,6 +24,7 @@ from fedkin.cluster.membership.log_directories import apply_saved_members, erase
 from fedkin.compiled.kernel_cache import IS_CACHE_WRITABLE
 from fedkin.migrations.cluster.upgrade_check import wait_for_upgraded_peers
 from fedkin.migrations.server.space_check import check_local_space, check_upgrade_space
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.supervision import raise_unhandled_errors
 from fedkin.server.backup.service import run_backups
@@ -82,6 +85,7 @@ def _log_fatal_error(error: Exception) -> None:
 
 
 async def _serve_node(config: NodeConfig) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPool(None, "asyncio"))
     check_local_space(config)
     await wait_for_upgraded_peers(config)
     await check_upgrade_space(config)
@@ -92,14 +96,13 @@ async def _serve_node(config: NodeConfig) -> None:
         node = Node(config)
     gc.freeze()
     async with asyncio.TaskGroup() as tasks:
-        coroutines = (
-            raise_unhandled_errors(),
-            node.run(),
-            run_backups(node),
-            limit_gc_pauses(),
-            monitor_certificates(node.certificates.expiry_times),
-            node.certificates.reload_repeatedly(),
-        )
+        restarted: dict[str, Callable[[], Awaitable[None]]] = {
+            "gc_pauses": limit_gc_pauses,
+            "certificate_expiry": lambda: monitor_certificates(node.certificates.expiry_times),
+            "certificate_reload": node.certificates.reload_repeatedly,
+        }
+        coroutines = [raise_unhandled_errors(), node.run(), run_backups(node)]
+        coroutines += starmap(node.context.jobs.run_task, restarted.items())
         background_tasks = [tasks.create_task(coroutine) for coroutine in coroutines]
         removal = tasks.create_task(node.logs.wait_until_unneeded())
         removal.add_done_callback(lambda _: stop_event.set())

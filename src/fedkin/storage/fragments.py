@@ -5,13 +5,13 @@ import math
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import structlog
 
 from fedkin.compiled.memory import BLOCK_BYTES, Integers
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.files import NO_SPACE_ERRORS, can_allocate, create_directory, sync_directory
 from fedkin.storage.appender import DiskSpace, SegmentAppender
 from fedkin.storage.errors import DiskFullError, StoreClosedError
@@ -77,7 +77,7 @@ class FragmentStore:
         self.space = DiskSpace(directory, reserve_bytes, max_bytes, size_bytes)
         self._appender = SegmentAppender(self.space, max(self.segments, default=0) + 1)
         self._on_fatal_error = on_fatal_error
-        self._readers = ThreadPoolExecutor(READER_THREAD_COUNT, "segment-reader")
+        self._readers = ThreadPool(READER_THREAD_COUNT, "segment-reader")
         self._read_start_times: list[float] = []
         self._call_record_count = _MAX_CALL_RECORD_COUNT
         self._read_finished_at = -math.inf

@@ -84,7 +84,8 @@ class ReplacementApi(AdminApi):
         check_first_model_phase(federation, self.get_phase(federation).phase)
         if not (source := self.find_client(federation, like)):
             raise NotFoundError(f"client {like!r} is not enrolled in federation {federation!r}")
-        if not (source.token_hash and (source.last_upload_time_s or self._has_lineage(federation, like))):
+        has_upload = source.last_upload_time_s and not source.is_upload_undone
+        if not (source.token_hash and (has_upload or self._has_lineage(federation, like))):
             raise ConflictError(f"client {like!r} is revoked, or has no model yet")
         if partition not in (None, source.partition):
             raise ConflictError(f"client {like!r} is in partition {source.partition!r}, not in {partition!r}")

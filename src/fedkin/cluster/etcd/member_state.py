@@ -4,7 +4,6 @@ import asyncio
 import errno
 import os
 import zlib
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
@@ -17,6 +16,7 @@ from fedkin.cluster.network.frames import PROTOCOL_VERSION
 from fedkin.cluster.quorum_check import is_ledger_served_by_peers
 from fedkin.ledger.placement.configuration import describe_slice_change
 from fedkin.ledger.placement.grid import assign_slices_by_index
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, remove_temporary_files, write_atomically
@@ -155,7 +155,7 @@ class StateFile:
         self._path = _get_state_path(config)
         self._lock = asyncio.Lock()
         # One thread, so that the write of a cancelled `save` cannot overtake a later one.
-        self._writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="membership-state")
+        self._writer = ThreadPool(1, "membership-state")
         self._saved_content = b""
         remove_temporary_files(self._path.parent)
         self.state = _read_state(config) or _create_empty_state(config)

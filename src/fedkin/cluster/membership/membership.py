@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
@@ -20,6 +19,7 @@ from fedkin.ledger.etcd.log import EtcdLog
 from fedkin.ledger.log.embedded import EmbeddedLog
 from fedkin.ledger.log.interface import Log
 from fedkin.migrations.cluster import upgrade_check
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import ConfigurationError
 
 _MARKER_INTERVAL_S = 1.0
@@ -42,7 +42,7 @@ class Membership:
         peers.register_channel(upgrade_check.CHANNEL_NAME, lambda channel: None)
         self._supervisor: EtcdSupervisor | None = None
         self._embedded_log: EmbeddedLog | None = None
-        self._marker_writer = ThreadPoolExecutor(max_workers=1, thread_name_prefix="disk-marker")
+        self._marker_writer = ThreadPool(1, "disk-marker")
         self._resources = contextlib.AsyncExitStack()
 
     @property

@@ -8,6 +8,8 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from fedkin.protocol.concurrency import ThreadPool
+
 ResultT = TypeVar("ResultT")
 
 
@@ -16,6 +18,7 @@ class LoopThread:
         """Start the thread. The running loop's exception handler gets the errors of the new one too."""
         self.loop: asyncio.AbstractEventLoop = uvloop.new_event_loop()
         self.loop.set_exception_handler(self._forward_error)
+        self.loop.set_default_executor(ThreadPool(None, name))
         self._parent_loop = asyncio.get_running_loop()
         self._is_closed = asyncio.Event()
         self._thread = threading.Thread(target=self._run_loop, name=name, daemon=True)

@@ -4,11 +4,11 @@ import asyncio
 import sqlite3
 import zlib
 from collections.abc import AsyncGenerator, Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 from fedkin.ledger.log.interface import LogTimeoutError, LogTrimmedError, LogUnavailableError
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import ConfigurationError
 
 _FORMAT_VERSION = 2
@@ -49,7 +49,7 @@ class EmbeddedLog:
         self._last_entry: bytes | None = None
         self._appended = asyncio.Event()
         self._append_lock = asyncio.Lock()
-        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="embedded-log")
+        self._executor = ThreadPool(1, "embedded-log")
 
     async def append(self, entry: bytes, timeout_s: float) -> None:
         # The lock keeps the worker's queue at one append when the disk stalls and callers retry.

@@ -34,6 +34,7 @@ from fedkin.server.archive.objects import RESET_ADVICE
 from fedkin.server.archive.writer import UnconfirmedMoveError
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_archive_state, has_archive, list_unarchived_names
+from fedkin.server.state.visibility import filter_archive_error
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S, FAILURE_TIMEOUT_S
 
 _MISSING_SETTING_ERROR = f"node.toml lacks the setting archive, but the cluster has used one. {RESET_ADVICE}"
@@ -191,13 +192,13 @@ class ArchiveService:
         return errors
 
     def describe_errors(self, name: str) -> str:
-        """Return the first error, in a form that names no other federation than `name`."""
+        """Return the first error, as far as the request's token may see it."""
         if name in self._list_unconfirmed_names():
             return "it was restored from another cluster and may be a rehearsal: see 'fedkin cluster status'"
         for index, error in self.get_errors().items():
             if set(_FEDERATION_KEY_PATTERN.findall(error)) - {name}:
                 return f"node {index} cannot use the archive: see 'fedkin cluster status'"
-            return f"node {index}: {error}"
+            return f"node {index}: {filter_archive_error(error)}"
         return ""
 
     def _list_unconfirmed_names(self) -> list[str]:

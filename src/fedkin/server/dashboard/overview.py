@@ -35,7 +35,7 @@ class Overview(Struct, frozen=True):
 
 
 async def create_overview(node: Node, principal: Principal) -> Overview:
-    status, state = await node.get_cluster_status(), node.context.state
+    status, state = await node.get_cluster_status(principal.federation), node.context.state
     storing_count = sum(not each.is_disk_full for each in node.context.peers.get_serving_nodes().values())
     endpoints = {name: location.endpoints for name, location in state.cluster.locations.items()}
     return Overview(

@@ -105,14 +105,19 @@ class CatchUp:
 
     async def run(self) -> None:
         running: dict[FragmentCopier, asyncio.Task[None]] = {}
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._check_excluded_uploads())
-            while await self._has_changed.wait():
-                self._has_changed.clear()
-                for copier in running.keys() - self._copiers.values():
-                    running.pop(copier).cancel()
-                for copier in self._copiers.values() - running.keys():
-                    running[copier] = tasks.create_task(copier.run())
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._check_excluded_uploads())
+                while await self._has_changed.wait():
+                    self._has_changed.clear()
+                    for copier in running.keys() - self._copiers.values():
+                        running.pop(copier).cancel()
+                    for copier in self._copiers.values() - running.keys():
+                        running[copier] = tasks.create_task(copier.run())
+        except Exception:  # A copier has lost the batches in progress, so a new one must scan again.
+            self._configurations, self._copiers = [], {}
+            self.update_copiers()
+            raise
 
     async def _check_excluded_uploads(self) -> None:
         """Try again the uploads that only other nodes have reported as lost, since this one has its part."""

@@ -4,7 +4,6 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import TypeAlias
 
 import msgspec
@@ -16,6 +15,7 @@ from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.keys import are_layout_tags, create_keys, get_tags
 from fedkin.ledger.records import get_start_position
 from fedkin.ledger.state import Upload
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import ExpiredError, FedkinError, UnavailableError
 from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.holder.slow_sources import SlowSources
@@ -66,7 +66,7 @@ class UploadReader:
         self._read_old_payloads = read_old_payloads
         self._slow_sources = SlowSources()
         # A read that hangs keeps its thread. The default executor must stay free to decode peers' fragments.
-        self._executor = ThreadPoolExecutor(thread_name_prefix="fragment-request")
+        self._executor = ThreadPool(None, "fragment-request")
         context.peers.register_on_data_loop(ReadFragments, self._serve_fragments)
 
     async def read_payload(self, upload: Upload) -> Bytes:

@@ -9,7 +9,8 @@ from typing import Any
 import msgspec
 import structlog
 
-from fedkin.ledger.state import Client, Federation
+from fedkin.ledger import lookups
+from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.admin import (
     MAX_CLIENT_PAGE_SIZE,
     MAX_CREDENTIAL_COUNT,
@@ -34,7 +35,7 @@ from fedkin.server.operations.extensions import extend_federation
 from fedkin.server.operations.finalization import finalize_upgrade
 from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_time_ms
-from fedkin.server.state.visibility import filter_archive_error, filter_cluster_status
+from fedkin.server.state.visibility import filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.transfer.take_over import TakeOverService
 
@@ -231,10 +232,12 @@ class AdminRoutes:
         overriding_ids = set(federation.lifecycle.overriding_client_ids)
         if min_time_ms:
             clients = [client for client in clients if client.credential_time_ms >= min_time_ms]
+        clients = clients[offset : offset + limit]
+        uploads = await lookups.find_last_uploads(self._node.context.replica, clients)
         return create_json_response(
             [
-                _summarize_client(federation, each, each.client_id in overriding_ids)
-                for each in clients[offset : offset + limit]
+                _summarize_client(federation, client, upload, client.client_id in overriding_ids)
+                for client, upload in zip(clients, uploads, strict=True)
             ]
         )
 
@@ -338,16 +341,13 @@ class AdminRoutes:
         )
         error = archive.describe_errors(name) if archive_state == "pending" else ""
         is_complete = archive_state not in ("pending", "unowned") and not stale_reads.node_indexes
-        return PendingChanges(
-            archive_state, filter_archive_error(error, request.principal), stale_reads, is_complete
-        )
+        return PendingChanges(archive_state, error, stale_reads, is_complete)
 
     @route("GET", "/v1/cluster", "viewer", ClusterStatus, is_filtered=True)
     async def get_cluster_status(self, request: Request) -> Response:
         """Get each node's state and the number of further nodes that can be lost."""
-        return create_json_response(
-            filter_cluster_status(await self._node.get_cluster_status(), request.principal)
-        )
+        status = await self._node.get_cluster_status(request.principal.federation)
+        return create_json_response(filter_cluster_status(status, request.principal))
 
     @route("GET", "/v1/cluster/stale-reads", "viewer", StaleReads, is_filtered=True)
     async def find_stale_reads(self, request: Request) -> Response:
@@ -397,8 +397,10 @@ def _should_wait(request: Request) -> bool:
     return bool(request.get_integer("should_wait", maximum=1, default=1))
 
 
-def _summarize_client(federation: Federation, client: Client, is_overriding: bool) -> ClientSummary:
-    upload, lifecycle = client.upload, federation.lifecycle
+def _summarize_client(
+    federation: Federation, client: Client, upload: Upload | None, is_overriding: bool
+) -> ClientSummary:
+    lifecycle = federation.lifecycle
     start_round_ids = [lifecycle.restore_point[0]] if lifecycle.restore_point else []
     if lifecycle.imported and lifecycle.imported.summary:
         start_round_ids.append(lifecycle.imported.summary.round_id)
@@ -417,4 +419,5 @@ def _summarize_client(federation: Federation, client: Client, is_overriding: boo
         client.partition,
         client.partition_time_ms,
         client.erasure_floor_version,
+        is_upload_undone=bool(upload and not client.upload),
     )

@@ -180,7 +180,7 @@ class Admission:
             reservation.is_provisional = False
         return is_admitted
 
-    def finish_processing(self, reservation: Reservation) -> None:
+    def finish_processing(self, reservation: Reservation, has_failed: bool = False) -> None:
         """Record that the request's response is ready. Its bytes stay reserved."""
         kind, federation = reservation.kind, reservation.federation
         if self._processing[kind].pop(reservation, None) is None:
@@ -189,14 +189,14 @@ class Admission:
         now, queue = time.monotonic(), self._queues[kind]
         queue.add_amount(federation, -1)
         self._service_rates[kind].record_completion(now, queue.total >= MIN_QUEUED_COUNT)
-        federation.retry_schedules[kind].record_completion(now)
+        federation.retry_schedules[kind].record_completion(now, has_failed)
         if federation.is_shed:
             self._update_shedding(federation, now)
 
-    def start_sending(self, reservation: Reservation, sender: Sender) -> None:
+    def start_sending(self, reservation: Reservation, sender: Sender, has_failed: bool = False) -> None:
         """Like `finish_processing`. A response that its client does not read may be evicted."""
-        self.finish_processing(reservation)
-        if reservation.size_bytes and not reservation.is_evicted:
+        self.finish_processing(reservation, has_failed)
+        if not reservation.is_evicted:
             self._sending[reservation] = time.monotonic(), sender
 
     def release(self, reservation: Reservation) -> None:
@@ -205,8 +205,12 @@ class Admission:
         self._update_totals(reservation, -1)
 
     def reserve_retry_delay_s(self, kind: RequestKind, federation: FederationLoad) -> float:
-        """Assign a retry time to a request that was refused for overload."""
-        delay_s = federation.retry_schedules[kind].reserve_delay_s(now := time.monotonic())
+        """Assign a retry time to a request that was refused for overload.
+
+        The rate of reads rises many times over once the caches are warm, or a lost slice is decoded.
+        """
+        now = time.monotonic()
+        delay_s = federation.retry_schedules[kind].reserve_delay_s(now, is_steady=kind != "read")
         self._update_shedding(federation, now)
         return delay_s
 
@@ -261,10 +265,10 @@ class Admission:
                 <= ADMINISTRATOR_READ_SHARE * max_bytes
             ):
                 return None  # A revocation reads the list of clients.
-            if not self._free_resource(self._read_requests, new.federation, 1, (max_count + 1) // 2, "read"):
+            if not self._free_resource(self._read_requests, new.federation, 1, (max_count + 1) // 2, True):
                 return "reads use half of the connections that the node's limit on open files allows"
             if not self._free_resource(
-                self._read_bytes, new.federation, new.size_bytes, max_bytes // 2, "read"
+                self._read_bytes, new.federation, new.size_bytes, max_bytes // 2, True
             ):
                 return f"reads use half of max_admitted_bytes, {max_bytes}"
         if not self._free_resource(self._bytes, new.federation, new.size_bytes, max_bytes):
@@ -279,7 +283,7 @@ class Admission:
         federation: FederationLoad,
         amount: int,
         limit: int,
-        aborted_kind: RequestKind | None = None,
+        excludes_uploads: bool = False,
     ) -> bool:
         """Return whether `amount` fits. No body is aborted for a federation that holds more for its share."""
         if not (amount and resource.total) or resource.total + amount <= MAX_CONTENDED_USAGE * limit:
@@ -294,8 +298,8 @@ class Admission:
         while resource.total and resource.total + amount > limit:
             now = time.monotonic()
             candidates = [federation] if is_above_share else resource.list_larger_holders(federation)
-            reservation = None if aborted_kind else self._select_slow_body(candidates, now)
-            reservation = reservation or self._select_stalled_response(now, aborted_kind)
+            reservation = None if excludes_uploads else self._select_slow_body(candidates, now)
+            reservation = reservation or self._select_stalled_response(now, excludes_uploads)
             if reservation is None:
                 return False
             self._abort_transfer(reservation)
@@ -332,9 +336,9 @@ class Admission:
         )
         return next(filter(None, selected), None)
 
-    def _select_stalled_response(self, now: float, kind: RequestKind | None = None) -> Reservation | None:
+    def _select_stalled_response(self, now: float, excludes_uploads: bool) -> Reservation | None:
         """A slow response stays: with only slow clients, each would be aborted before it finishes."""
-        reservations = (each for each in self._sending if kind in (None, each.kind))
+        reservations = (each for each in self._sending if not (excludes_uploads and each.kind == "upload"))
         for reservation in list(itertools.islice(reservations, _CHECKED_RESPONSE_COUNT)):
             # It moves to the end, so that the next request checks others.
             start_time, sender = self._sending[reservation] = self._sending.pop(reservation)

@@ -285,29 +285,29 @@ class Application:
                 message=str(error) if error.is_retryable else None,
             )
         retry_after_s = self._choose_retry_after_s(request, error)
-        if isinstance(error, UnavailableError) and self._may_be_repeated_upload(request, error):
-            error = OutcomeUnknownError(
-                f"a proxy may have sent the upload to another node too, and this one has refused it: {error}"
-            )
+        if is_unknown := isinstance(error, UnavailableError) and self._may_be_repeated_upload(request, error):
+            cause = f"a proxy may have sent the upload to another node too. This one has refused it: {error}"
+            if isinstance(error, OverloadedError | RateLimitedError) and not self._is_known_retry(request):
+                error.args = (cause,)  # Only this code makes the client library wait beyond its timeout.
+            else:
+                error = OutcomeUnknownError(cause)
         response = _create_error_response(error, retry_after_s)
+        if is_unknown:
+            response.status = OutcomeUnknownError.http_status
         if not self._config.public_endpoint:
             # Shows a client that no proxy, which may have sent the request elsewhere too, is in between.
             response.headers.append(("fedkin-node", self._config.get_endpoint(self._config.node_index)))
         return response
 
     def _may_be_repeated_upload(self, request: Request, error: UnavailableError) -> bool:
-        """With `Expect: 100-continue`, the client knows whether a refusal has preceded its body.
-
-        An overload keeps its code, which makes clients wait, unless this node has applied the upload.
-        """
+        """With `Expect: 100-continue`, the client knows whether a refusal has preceded its body."""
         headers = request.headers
-        is_overload = isinstance(error, OverloadedError | RateLimitedError | RedirectedError)
         return (
             request.method == "PUT"
             and "sequence" in request.parameters
             and "100-continue" not in headers.get("expect", "").lower()
             and (bool(self._config.public_endpoint) or any(name in headers for name in _PROXY_HEADERS))
-            and (not is_overload or self._is_known_retry(request))
+            and (not isinstance(error, RedirectedError) or self._is_known_retry(request))
         )
 
     def _choose_retry_after_s(self, request: Request, error: FedkinError) -> float:

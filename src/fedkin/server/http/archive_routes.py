@@ -30,7 +30,7 @@ class ArchiveRoutes:
         """Get the archived changes that a federation lacks, and whether another owner still runs."""
         name, is_rehearsal = request.get_name("federation"), request.get_integer("is_rehearsal", maximum=1)
         plan = await self._take_over.get_plan(name, is_rehearsal=bool(is_rehearsal))
-        return create_json_response(replace(plan, cause=filter_archive_error(plan.cause, request.principal)))
+        return create_json_response(replace(plan, cause=filter_archive_error(plan.cause)))
 
     @route("POST", FEDERATION_PATH + "/take-over", "owner", TakeOverResult, TakeOverRequest)
     async def resume_federation(self, request: Request) -> Response:

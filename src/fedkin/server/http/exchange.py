@@ -260,7 +260,7 @@ class Request:
     async def send_response(self, response: Response, is_last: bool) -> None:
         """Return when `response` has reached the kernel. With `is_last` the connection then ends."""
         if self._reservation is not None:
-            self._admission.start_sending(self._reservation, self._connection)
+            self._admission.start_sending(self._reservation, self._connection, response.status >= 500)
         body, payload = response.body, response.payload
         lines = [_format_status(response.status, int(time.time())), *map(": ".join, response.headers)]
         if has_content := response.status not in (204, 304):

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.audit_log import AuditPage
 from fedkin.protocol.errors import (
     AuthenticationError,
@@ -13,6 +14,7 @@ from fedkin.protocol.errors import (
 )
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import MSGPACK_TYPE
+from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.http.audit_entries import classify_route, create_entry, describe_request
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
 from fedkin.server.http.routing import Handler, Route, route
@@ -20,6 +22,7 @@ from fedkin.server.node import Node
 from fedkin.server.operations.audit_log import AuditWriter, OpenEntry
 from fedkin.server.state.authentication import authenticate_renewal, find_admin_caller
 from fedkin.server.state.principals import Principal, authenticate_principal, is_principal_token
+from fedkin.server.state.visibility import filter_archive_error, is_federation_request
 
 
 class Guard:
@@ -58,6 +61,7 @@ class Guard:
         principal = await authenticate_principal(node.context, request.token, allows_stale=allows_stale)
         check_permission(principal, route, request.parameters.get("federation"))
         request.principal = principal
+        is_federation_request.set(principal.federation is not None)
         if route.admits_client:
             request.caller = await find_admin_caller(
                 node.context, request.get_name("federation"), request.get_name("client_id")
@@ -97,6 +101,8 @@ class Guard:
             return response
         except FedkinError as error:
             outcome = error.code
+            if isinstance(error, ObjectStoreError | ArchiveContentError):
+                error.args = (filter_archive_error(str(error)),)
             raise
         finally:
             request.on_body = None  # It refers to the request, which would outlive its response.

@@ -1,6 +1,7 @@
 """Starts and stops the HTTP server, whose I/O threads handle TLS and sockets outside the event loop."""
 
 import asyncio
+import functools
 import os
 import resource
 import socket
@@ -50,7 +51,8 @@ async def serve_http(node: Node, stop_event: asyncio.Event) -> None:
             ]
             if loader:
                 all_threads = [thread for _, threads in listeners for thread in threads]
-                runs.append(_reload_certificates(loader, contexts, all_threads))
+                reload = functools.partial(_reload_certificates, loader, contexts, all_threads)
+                runs.append(node.context.jobs.run_task("https_reload", reload))
             running = [tasks.create_task(run) for run in (*runs, application.run())]
             await stop_event.wait()
             node.is_stopping = True

@@ -14,6 +14,8 @@ _MIN_WEIGHT = 16
 INITIAL_RETRY_INTERVAL_S = 0.001
 """Until a backlog's rate is measured. Too short an interval costs attempts, and too long a one idle time."""
 BACKLOG_RESET_DELAY_S = 10.0
+MIN_UNSTEADY_DELAY_S = 4.0
+"""While the service rate can rise at any time, a delay is at most this, or half of the backlog's age."""
 
 
 class ServiceRate:
@@ -41,24 +43,36 @@ class RetrySchedule:
     def __init__(self) -> None:
         self.last_retry_time = -math.inf
         self._rate = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0)
-        self._refused_at = -math.inf
+        self._refused_at = self._started_at = -math.inf
+        self._failure_fraction = 0.0
 
     @property
     def retry_interval_s(self) -> float:
         return self._rate.interval_s / RETRY_RATE_FACTOR
 
-    def record_completion(self, now: float) -> None:
-        self._rate.record_completion(now, now - self._refused_at < 2 * FAILURE_TIMEOUT_S)
+    def record_completion(self, now: float, has_failed: bool = False) -> None:
+        """A request that ends by a timeout is no service, and shows that the queue has stalled."""
+        self._failure_fraction += (has_failed - self._failure_fraction) / _MIN_WEIGHT
+        if not has_failed:
+            self._rate.record_completion(now, now - self._refused_at < 2 * FAILURE_TIMEOUT_S)
 
     def reserve_delay_s(
-        self, now: float, request_count: int = 1, max_delay_s: float = MAX_RETRY_DELAY_S
+        self,
+        now: float,
+        request_count: int = 1,
+        max_delay_s: float = MAX_RETRY_DELAY_S,
+        *,
+        is_steady: bool = True,
     ) -> float:
         """Return the delay of the last of `request_count` refused requests.
 
         Those beyond `max_delay_s` get no reservation, and return before the reserved times are used up.
+        Without `is_steady`, or while most requests fail, the present rate does not predict a distant time.
         """
         if now - max(self._refused_at, self.last_retry_time) > BACKLOG_RESET_DELAY_S:
-            self._rate = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0)
+            self._rate, self._started_at = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0), now
+        if not is_steady or self._failure_fraction > 1 / 2:
+            max_delay_s = min(max_delay_s, max(MIN_UNSTEADY_DELAY_S, (now - self._started_at) / 2))
         self._refused_at = now
         delay_s = max(self.last_retry_time - now, MIN_RETRY_DELAY_S) + request_count * self.retry_interval_s
         self.last_retry_time = max(self.last_retry_time, now + min(delay_s, max_delay_s))

@@ -8,7 +8,6 @@ from fedkin.server.http.exchange import Request, Response, create_json_response,
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.tokens import TokenService
-from fedkin.server.state.visibility import filter_archive_error
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 
 MAX_TOKEN_REQUEST_BYTES = 4096
@@ -41,5 +40,4 @@ class TokenRoutes:
         if archive_state != "pending" and not stale_reads.node_indexes:
             return Response(b"", status=204)
         error = self._node.archive.describe_errors("") if archive_state == "pending" else ""
-        error = filter_archive_error(error, request.principal)
         return create_json_response(PendingChanges(archive_state, error, stale_reads, False), status=202)

@@ -4,6 +4,7 @@ It uses only synced state, so that no restart can bring back an upload whose fra
 """
 
 import asyncio
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
@@ -90,7 +91,7 @@ class Collector:
 
 
 async def collect_fragments(context: NodeContext, purge: Purge, has_old_segments: Callable[[], bool]) -> None:
-    lock, collector = asyncio.Lock(), Collector(context.replica, context.fragments)
+    lock, collector = threading.Lock(), Collector(context.replica, context.fragments)
 
     def run_collection(should_purge: bool) -> bool:
         if should_purge:
@@ -108,15 +109,21 @@ async def collect_fragments(context: NodeContext, purge: Purge, has_old_segments
             return compact_segments(context.fragments, should_purge=should_purge and is_swept) and is_swept
         return is_swept
 
-    async def delete_garbage(should_purge: bool) -> bool:
-        async with lock:
-            return await asyncio.to_thread(run_collection, should_purge)
+    def run_exclusively(should_purge: bool) -> bool:
+        with lock:  # The thread of a cancelled caller continues.
+            return run_collection(should_purge)
 
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(purge.run(lambda: delete_garbage(should_purge=True), has_old_segments))
+    async def collect_repeatedly() -> None:
         while True:
             await asyncio.sleep(CHECKPOINT_INTERVAL_S)
-            await delete_garbage(should_purge=False)
+            await asyncio.to_thread(run_exclusively, False)
+
+    async def purge_repeatedly() -> None:
+        await purge.run(lambda: asyncio.to_thread(run_exclusively, True), has_old_segments)
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(context.jobs.run_task("purge", purge_repeatedly))
+        tasks.create_task(context.jobs.run_task("collection", collect_repeatedly))
 
 
 def find_garbage(history: History, keys: Keys, attempt_horizon: int) -> Keys:

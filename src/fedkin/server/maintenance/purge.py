@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-import sqlite3
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +11,7 @@ import structlog
 
 from fedkin.cluster.membership.log_chain import LogChain
 from fedkin.ledger.database.damage import QUARANTINE_DIRECTORY_NAME
-from fedkin.ledger.log.interface import LogUnavailableError
+from fedkin.ledger.records import Record
 from fedkin.protocol.files import list_paths, sync_directory, write_atomically
 from fedkin.protocol.messages import PurgeState
 from fedkin.server.state.context import NodeContext
@@ -45,9 +44,29 @@ class Purge:
             else:
                 self.purged_count = int(self._path.read_bytes())
         self.has_failed = False
+        self._required_counts: dict[str, int] = {}
+        """By federation, the count after its last erasure or deletion since the last reset."""
+        self._unattributed_count = self._last_count = 0
 
-    def classify_progress(self, purged_count: int, has_failed: bool) -> PurgeState:
+    def handle_applied(self, record: Record) -> None:
+        if (count := self._get_count()) == self._last_count:
+            return
+        if name := getattr(record, "federation", ""):
+            self._required_counts[name] = self._last_count = count
+        else:
+            self.handle_reset()
+
+    def handle_reset(self) -> None:
+        """The ledger has only the total, so each earlier purge may belong to any federation."""
+        self._required_counts.clear()
+        self._unattributed_count = self._last_count = self._get_count()
+
+    def classify_progress(
+        self, purged_count: int, has_failed: bool, federation: str | None = None
+    ) -> PurgeState:
         """Compare any node's progress with this node's count, since a heartbeat can precede an erasure."""
+        if federation and purged_count >= self._required_counts.get(federation, self._unattributed_count):
+            return "finished"
         if has_failed:
             return "failing"
         return "finished" if purged_count >= self._get_count() else "pending"
@@ -64,7 +83,7 @@ class Purge:
                 await self._purge_files(purge_fragments, has_old_segments)
                 await asyncio.to_thread(_save_segments, self._context.config.data_path)
                 await asyncio.to_thread(write_atomically, self._path, b"%d" % count)
-            except* (OSError, sqlite3.OperationalError, LogUnavailableError) as errors:
+            except* Exception as errors:
                 await self._handle_failure(str(errors.exceptions[0]))
             else:
                 self.purged_count, self.has_failed = count, False

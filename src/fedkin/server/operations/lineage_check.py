@@ -5,7 +5,6 @@ blends the digest-checked uploads that its own ledger lists, without the slice c
 """
 
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import msgspec
@@ -13,7 +12,7 @@ import msgspec
 from fedkin.cluster.network.peers import PeerError
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.state import Model
-from fedkin.protocol.concurrency import start_calls
+from fedkin.protocol.concurrency import ThreadPool, start_calls
 from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import Bytes, compute_digest
 from fedkin.server.holder.reader import UploadReader
@@ -39,7 +38,7 @@ class LineageCheck:
         self._check_lock = asyncio.Lock()
         self._blend_lock = asyncio.Lock()
         # Its thread waits for reads, which may need the default executor.
-        self._executor = ThreadPoolExecutor(1, "lineage-check")
+        self._executor = ThreadPool(1, "lineage-check")
         context.peers.register(ComputeLineageDigest, self._serve_digest)
 
     async def confirm_digest(self, runtime: FederationRuntime, model: Model, digest: str) -> bool:

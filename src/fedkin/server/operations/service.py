@@ -38,7 +38,7 @@ from fedkin.server.state.storage_usage import StorageLimitError, StorageUsage
 from fedkin.server.sync.assembly import ModelBytes
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.pending import PendingUpload
-from fedkin.server.timeouts import MIN_HEDGE_DELAY_S, UPLOAD_TIMEOUT_S
+from fedkin.server.timeouts import FAILURE_TIMEOUT_S, MIN_HEDGE_DELAY_S, UPLOAD_TIMEOUT_S
 
 _logger = structlog.get_logger()
 
@@ -150,11 +150,20 @@ class SyncService:
             runtime, client = get_client(self._context, caller)
         is_counted = self._storage.get_storage_bytes(runtime) is not None
         if not contains_sequence(client.used_sequences, sequence):
-            max_ordinal = self._storage.get_max_ordinal(runtime)
-            fields = runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
-            outcome = await self._coordinator.commit_upload(pending := PendingUpload(*fields))
+
+            def create_upload() -> PendingUpload:
+                max_ordinal = self._storage.get_max_ordinal(runtime)
+                return PendingUpload(
+                    runtime, caller, sequence, payload, should_blend, arrived_at, max_ordinal, shape_index
+                )
+
+            outcome = await self._coordinator.commit_upload(pending := create_upload())
+            if outcome.verdict is Verdict.STORAGE_LIMIT and not is_counted:  # This node has just started.
+                deadline = arrived_at + UPLOAD_TIMEOUT_S - FAILURE_TIMEOUT_S
+                if is_counted := await self._storage.wait_until_counted(runtime, deadline):
+                    outcome = await self._coordinator.commit_upload(pending := create_upload())
             if outcome.verdict is Verdict.NOT_DURABLE:  # A resize has advanced, or a holder has a new disk.
-                outcome = await self._coordinator.commit_upload(pending := PendingUpload(*fields))
+                outcome = await self._coordinator.commit_upload(pending := create_upload())
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
                 info = pending.draft.plan.describe_model(upload, outcome.model)

@@ -81,10 +81,13 @@ class JobRunner:
 
     def get_errors(self, *kinds: str) -> dict[JobKey, str]:
         """Return the jobs and tasks of `kinds`, by default all, whose last attempt on this node failed."""
-        return {key: error for key, error in self._errors.items() if not kinds or key.kind in kinds}
+        return {key: error for key, error in self._errors.copy().items() if not kinds or key.kind in kinds}
 
     async def run_task(self, kind: str, run: Callable[[], Awaitable[None]]) -> None:
-        """Run work of this node alone, and start it again after each exception, until it returns."""
+        """Run work of this node alone, and start it again after each exception, until it returns.
+
+        Any event loop may call it.
+        """
         key = JobKey(kind)
         while True:
             # An attempt that lasts this long has recovered.

@@ -123,9 +123,10 @@ class StandIns:
 
     async def _request_blends(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._limit_caches())
-            group.create_task(self._measure_lag())
-            group.create_task(self._blender.prefetcher.run())
+            jobs = self._context.jobs
+            group.create_task(jobs.run_task("stand_in_caches", self._limit_caches))
+            group.create_task(jobs.run_task("stand_in_lag", self._measure_lag))
+            group.create_task(jobs.run_task("prefetch", self._blender.prefetcher.run))
             while True:
                 tasks, size_bytes = list[_Task](), 0
                 while not tasks or (not self._blends.empty() and size_bytes < MAX_PAYLOAD_BYTES // 8):

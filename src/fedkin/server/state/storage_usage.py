@@ -1,6 +1,7 @@
 """Counts each federation's retained uploads, and refuses those above a storage limit."""
 
 import asyncio
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -98,6 +99,12 @@ class StorageUsage:
         counts = self._counts.get(runtime.federation_id)
         return (max_bytes // runtime.schema.size_bytes + (counts.expired_count if counts else 0)) or -1
 
+    async def wait_until_counted(self, runtime: FederationRuntime, deadline: float) -> bool:
+        """Return whether the expired uploads are counted by the monotonic time `deadline`."""
+        while self.get_storage_bytes(runtime) is None and time.monotonic() < deadline:
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S / 4)
+        return self.get_storage_bytes(runtime) is not None
+
     def reserve_upload(self, runtime: FederationRuntime) -> None:
         """Count a new upload until `release_upload`, or raise `StorageLimitError`."""
         if refusal := self.find_refusal(runtime):
@@ -138,9 +145,9 @@ class StorageUsage:
         return capacity_bytes / sum(each.federation.settings.share for each in runtimes)
 
     async def _follow_expiries(self) -> None:
-        context = self._context
+        replica = self._context.replica
         while True:
-            state = context.state
+            state = replica.state
             for federation_id in self._counts.keys() - state.federations_by_id.keys():
                 del self._counts[federation_id]
             changed = [
@@ -149,11 +156,14 @@ class StorageUsage:
                 if self._needs_count(each)
             ]
             position = state.cluster.position
-            while changed and context.replica.synced_position < position:
+            # Uploads may wait for a first count. A gap stops `synced_position`, but has no retained upload.
+            is_first = any(each.federation_id not in self._counts for each, *_ in changed)
+            while changed and replica.synced_position < position:
+                if (is_first or replica.history_gap) and await replica.write_checkpoint():
+                    break
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             for federation, retention, upload_count, had_backfill in changed:
                 with suppress(UnavailableError):
-                    context.replica.check_history_complete()
                     count = await self._count_expired_uploads(federation, retention, upload_count)
                     self._counts[federation.federation_id] = _Counts(
                         count, _get_retention_key(retention), had_backfill

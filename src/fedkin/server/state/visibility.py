@@ -3,6 +3,8 @@
 It names the fields to keep, so a new field is hidden until it is added here.
 """
 
+from contextvars import ContextVar
+
 from msgspec.structs import replace
 
 from fedkin.protocol.messages import ArchiveStatus, ClusterStatus, NodeStatus
@@ -18,6 +20,9 @@ _NAME_LIST_FIELDS = (
     "backfilling_federations",
 )
 _HIDDEN_ERROR = "a token of the whole cluster shows the cause"
+
+is_federation_request = ContextVar("is_federation_request", default=False)
+"""Whether the current task serves a token of one federation. Each request has its own task."""
 
 
 def filter_cluster_status(status: ClusterStatus, principal: Principal) -> ClusterStatus:
@@ -45,9 +50,9 @@ def filter_cluster_status(status: ClusterStatus, principal: Principal) -> Cluste
     return replace(filtered, **{each: [name] for each in _NAME_LIST_FIELDS if name in getattr(status, each)})
 
 
-def filter_archive_error(error: str, principal: Principal) -> str:
-    """An error can quote the archive's location."""
-    return _HIDDEN_ERROR if error and principal.federation else error
+def filter_archive_error(error: str) -> str:
+    """An error can quote the archive's location, and the keys of other federations."""
+    return _HIDDEN_ERROR if error and is_federation_request.get() else error
 
 
 def _filter_archive_status(status: ArchiveStatus, name: str) -> ArchiveStatus:

@@ -2,13 +2,13 @@
 
 import asyncio
 import time
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from prometheus_client import Counter, Histogram
 
 from fedkin.ledger.outcomes import Outcome
 from fedkin.ledger.records import create_attempt_id
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import FedkinError, UnavailableError, UploadRefusedError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.state.context import NodeContext
@@ -68,14 +68,14 @@ class Coordinator:
         self._round_count = 0
         self._gate: RoundGate | None = None
         self._round_credit, self._credited_at = 0.0, 0.0
-        self._round_executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "round")
-        self._blend_executor = ThreadPoolExecutor(MAX_SEPARATE_BLENDS, "separate-blend")
+        self._round_executor = ThreadPool(_MAX_THREAD_COUNT, "round")
+        self._blend_executor = ThreadPool(MAX_SEPARATE_BLENDS, "separate-blend")
         self._separate_count = 0
 
     async def run(self) -> None:
         """Start rounds while rows wait."""
         async with self._tasks:
-            self._tasks.create_task(self._deadlines.run())
+            self._tasks.create_task(self._context.jobs.run_task("deadlines", self._deadlines.run))
             while await self._has_change.wait():
                 if self._gate:
                     await self._gate.wait_until_open()

@@ -102,14 +102,18 @@ class Link:
             call_queue.calls.append(call)
             # A node that a resize adds has no round trip yet.
             factor = 1 + sum(self._peers.round_trips_s[self._node : self._node + 1]) // SLOT_ROUND_TRIP_S
-            if call_queue.is_waiting or call_queue.thread_count >= factor * self._max_thread_count:
-                return
-            call_queue.thread_count += 1
-            has_idle_thread = self._idle_thread_count > 0
-            self._idle_thread_count -= has_idle_thread
-        if not has_idle_thread:
-            threading.Thread(target=self._run_calls, name=f"{self._name}-link", daemon=True).start()
-        self._wakeups.put(call_queue)
+            if not call_queue.is_waiting and call_queue.thread_count < factor * self._max_thread_count:
+                call_queue.thread_count += 1
+                self._idle_thread_count -= 1
+                self._wakeups.put(call_queue)
+            missing_count = max(0, -self._idle_thread_count)
+            self._idle_thread_count += missing_count
+        for _ in range(missing_count):
+            try:
+                threading.Thread(target=self._run_calls, name=f"{self._name}-link", daemon=True).start()
+            except RuntimeError:  # At the system's limit of threads. The next call tries again.
+                with self._lock:
+                    self._idle_thread_count -= 1
 
     def _run_calls(self) -> None:
         while True:
