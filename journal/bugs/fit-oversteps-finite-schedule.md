@@ -1,11 +1,15 @@
-# The last `fit` of a finite schedule raises (open)
+# The last `fit` of a finite schedule raised after its upload
 
 **Found by** an independent tester (a model) of the client library's fixes.
 
-**Symptom.** With `OneCycleLR` stepped in `train`, the last call uploads and then raises `ValueError`, and so does its repetition.
+**Symptom.** With `OneCycleLR` stepped in `train`, the last call uploaded and then raised `ValueError`.
 
-**Cause.** Validation passes start from the scheduler's state after the uploaded pass, and step beyond `total_steps`.
+**Cause.** Validation passes started from the scheduler's state after the uploaded pass, and stepped beyond `total_steps`.
 
-**Fix.** None. Starting from the state before that pass would validate at other learning rates, and a search of many passes would still exceed the schedule. The manual names the workaround.
+**Fix.** They start from the state before it. That also suits them better: at the end of a schedule, the learning rate is nearly zero.
 
-**Test.** Expected failure: `test_last_pass_of_a_finite_schedule_is_validated`.
+**Test.** `test_last_pass_of_a_finite_schedule_is_validated`.
+
+**Wrong guess.** This fix was first rejected, since a search of many passes would still exceed the schedule. It does not: the optimizers are reset before each pass.
+
+**Cost.** Two resets for each pass instead of one, and one more copy of the optimizer state during validation.
