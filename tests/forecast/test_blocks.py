@@ -59,12 +59,24 @@ def test_answers_give_the_total_of_each_twin(write_export, name):
     assert len({find_answers(write_export(text), total, options) for total in expected_totals}) == 2
 
 
+# The text, and the totals of the offered answers. Each name is the usual file that has these rows.
+UNMARKED_BOUNDARIES = {
+    "second till": (f"{SALES}|20,A,5|21,A,4", [19, 24]),
+    "second till with other units": (f"{SALES}|20,B,1|20,C,1|20,D,1|20,A,6|20,B,2|21,A,4", [24, 30]),
+    "item scanned twice": (f"{RECEIPTS}|1,2024-03-18,A,5|2,2024-03-19,A,5", [10, 20]),
+    "page number": (f"{SALES}|2|18,B,30|19,B,30", [75, 15]),
+    "footer between two days": (f"{HEADER}|18,A,5|18,B,5|Totals|19,A,5|19,B,5", [20, 10, 0]),
+}
+
+
+@pytest.mark.parametrize("name", UNMARKED_BOUNDARIES)
+def test_boundary_without_a_header_or_a_worded_title_gets_a_question(write_export, name):
+    text, expected_totals = UNMARKED_BOUNDARIES[name]
+    assert check_answers(write_export(text)) == expected_totals
+
+
 # The text, the options, and its total. Each name is the usual file that has these rows and needs that total.
 UNSEEN_BOUNDARIES = {
-    "second till": (f"{SALES}|20,A,5|21,A,4", "", 24),
-    "item scanned twice": (f"{RECEIPTS}|1,2024-03-18,A,5|2,2024-03-19,A,5", "", 20),
-    "page number": (f"{SALES}|2|18,B,30|19,B,30", "", 75),
-    "footer between two days": (f"{HEADER}|18,A,5|18,B,5|Totals|19,A,5|19,B,5", "", 20),
     "second void of a day": (f"{SALES}|Voids|{HEADER}|19,A,1|20,B,2", SKIP_VOIDS, 15),
     "product that never sold": (f"{SALES}|19,B,|20,B,2|20,Varasto,|20,C,140", "", 157),
 }
@@ -133,9 +145,9 @@ def test_replacing_overlaps_keeps_the_newer_export(write_export, text, expected_
 def test_day_that_repeats_without_a_header_is_a_question(write_export):
     day = "21,A,1|21,B,2|21,C,3|21,D,4"
     check_refusal(path := write_export(f"{SALES}|{day}|{day}|22,A,1"), "every row of 2024-03-21 occurs twice")
-    assert check_answers(path) == [36]
+    assert check_answers(path) == [36, 26]
     assert read_total(write_export(f"{SALES}|{day}|{HEADER}|{day}|22,A,1"), "--overlap replace") == 26
-    assert read_total(write_export(f"{SALES}|{day}|{day}|21,A,1")) == 36
+    assert check_answers(write_export(f"{SALES}|{day}|{day}|21,A,1")) == [25, 36]
 
 
 def test_replacing_overlaps_asks_again_about_a_new_section(write_export):

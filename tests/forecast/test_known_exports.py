@@ -6,7 +6,7 @@ import re
 import numpy as np
 import pytest
 
-from tests.forecast.answers import check_refusal, find_answers, inspect_file, read_total
+from tests.forecast.answers import check_answers, check_refusal, find_answers, inspect_file, read_total
 
 HEADER = "date,product,units"
 DATES = [datetime.date(2024, 3, 1) + datetime.timedelta(days=day) for day in range(12)]
@@ -46,7 +46,7 @@ def check_total(path, expected_total, options):
     if result.exit_code == 0:
         assert read_total(path, options) == expected_total
     else:
-        assert "--overlap" in result.output, result.output
+        assert "--overlap" in result.output or "--copies" in result.output, result.output
     return result.exit_code == 0
 
 
@@ -145,7 +145,6 @@ def test_saved_choice_of_a_store_never_leaves_out_its_later_rows(
         check_refusal(path, "it is unknown whether the rows under", options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeated lines of one receipt are summed")
 @pytest.mark.parametrize(("header", "copy_cell"), [("payment method", "Card"), ("line id", "x3")])
 def test_line_that_is_exported_twice_within_its_receipt_counts_once(tmp_path, header, copy_cell):
     lines = [
@@ -154,14 +153,35 @@ def test_line_that_is_exported_twice_within_its_receipt_counts_once(tmp_path, he
     ]
     lines.insert(4, f"{DATES[0]},P3,2,R1,{copy_cell}")
     (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},receipt,{header}", *lines, ""]))
-    assert inspect_file(path).exit_code == 1 or read_total(path) == 40
+    assert check_answers(path) == [40, 42]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a row before a page break")
 def test_row_that_the_newer_report_of_its_day_lacks_is_replaced(tmp_path):
     units = draw_units(np.random.default_rng(0))
     lines = [*format_rows(units, [0]), HEADER, *format_rows(units, [0], range(1, PRODUCT_COUNT))]
-    check_total(write_lines(tmp_path / "sales.csv", lines), units[0, 1:].sum(), "--overlap replace-reports")
+    totals = check_answers(write_lines(tmp_path / "sales.csv", lines), "--overlap replace-reports")
+    assert totals == [units[0, 1:].sum(), units[0].sum()]
+
+
+def test_correction_of_an_earlier_day_below_two_exports_does_not_reverse_their_order(tmp_path):
+    units = draw_units(np.random.default_rng(0))
+    days, at_noon, corrected = range(len(units)), units.copy(), units.copy()
+    at_noon[-1] //= 2
+    corrected[2, 0] += 3
+    reports = format_rows(at_noon, days), format_rows(units, days), format_rows(corrected, [2], [0])
+    path = write_lines(tmp_path / "sales.csv", [*reports[0], HEADER, *reports[1], HEADER, *reports[2]])
+    assert read_total(path, "--overlap replace-reports") == corrected.sum()
+
+
+@pytest.mark.parametrize("column", ["line number", "modifier", "amount"])
+def test_item_that_is_scanned_twice_needs_no_answer(tmp_path, column):
+    lines = []
+    for receipt_index in range(20):
+        for line_index, product_index in enumerate([0, receipt_index % 3, 4], 1):
+            cells = {"line number": line_index, "modifier": "ab"[line_index // 3], "amount": "1.50"}
+            lines.append(f"{DATES[receipt_index // 5]},P{product_index},1,R{receipt_index},{cells[column]}")
+    (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},receipt,{column}", *lines, ""]))
+    assert read_total(path, "--count-unknown modifier" * (column == "modifier")) == 60
 
 
 @pytest.mark.parametrize("outdated_difference", [-3, 200])

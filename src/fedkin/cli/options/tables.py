@@ -129,6 +129,9 @@ def pass_sales_reader(function: Command) -> Command:
         ),
         help="For sales that occur again in another part of the file.",
     )
+    @click.option(
+        "--copies", type=click.Choice(["keep", "drop"]), help="For rows that may be copies of others."
+    )
     @click.option("--week-date", type=click.Choice(["first", "last"]), help="The day that dates a week.")
     @functools.wraps(function)
     def run_command(options_path: Path | None, **arguments: Any) -> None:

@@ -75,6 +75,7 @@ class SalesOptions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
     section_continuations: tuple[str, ...] = msgspec.field(name="continue-section", default=())
     overlap: Overlap | None = None
     week_date: WeekDate | None = msgspec.field(name="week-date", default=None)
+    copies: Literal["keep", "drop"] | None = None
 
     def __post_init__(self) -> None:
         for column, header in self.headers.items():

@@ -1,9 +1,8 @@
 """Asks about sales that occur in two blocks of a file, as when an appended export repeats a day."""
 
-import math
-
 import polars as pl
 
+from fedkin.forecast.sales.copies import find_duplicates, remove_copies, select_rows
 from fedkin.forecast.sales.options import Overlap, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, remove_rows
@@ -13,19 +12,15 @@ from fedkin.forecast.sales.titles import Title
 
 # A newer export has at least the units of this share of a repeated day's rows. Returns lower the others.
 _MIN_CONFIRMED_SHARE = 0.8
-# With fewer different units, every line of a day's receipts can occur twice by chance.
-_MIN_DISTINCT_UNITS_COUNT = 4
 # The lines of two tills' receipts can alternate, so a sequence of two receipts can recur by chance.
 _MIN_REPEATED_RECEIPT_COUNT = 3
-# Single sales can repeat fewer products of a day by chance, and leave fewer days without any repetition.
-_MIN_REPEATED_PRODUCT_COUNT, _MIN_PLAIN_DAY_SHARE = 5, 1 / 3
 
 
 def remove_overlaps(
-    rows: pl.DataFrame, blocks: dict[int, list[Title | None]], overlap: Overlap | None
+    rows: pl.DataFrame, blocks: dict[int, list[Title | None]], options: SalesOptions
 ) -> tuple[pl.DataFrame, list[RowIssue]]:
     """Drop the rows whose store, product, date, time and receipt a newer block has. Follows `parse_cells`."""
-    if overlap == "sum":
+    if (overlap := options.overlap) == "sum":
         return rows, []
     blocks = blocks | {row: [None] for row in _find_headerless_exports(rows, list(blocks))}
     if len(blocks) < 2:
@@ -45,8 +40,8 @@ def remove_overlaps(
     block_indexes = first_rows.search_sorted(rows["row"], "right") - 1
     codes = [_normalize_codes(rows[name], block_indexes) for name in ("store", "product", "receipt")]
     keys = rows.select(*codes, "is_subtracted", "date", *times).hash_rows()
-    days = rows.select("row", "date", block=block_indexes).filter(is_sale)
-    is_sale &= _find_duplicates(keys, keys.filter(is_sale))
+    days = rows.select("row", "date", block=block_indexes).with_row_index().filter(is_sale)
+    is_sale &= find_duplicates(keys, keys.filter(is_sale))
     sales = rows.select("row", "date", "product", "units", key=keys).with_row_index().filter(is_sale)
     indexes = first_rows.search_sorted(sales["row"], "right") - 1
     sales = sales.hstack(starts[indexes]).drop_nulls("date")
@@ -88,66 +83,16 @@ def remove_overlaps(
             "the file. Does an appended export repeat them, or are both sales?",
             [SalesOptions(overlap=mode) for mode in offered],
         )
-    is_replaced = pl.int_range(pl.len(), dtype=pl.UInt32).is_in(
-        sales["index"].filter(masks[overlap]).implode()
-    )
-    return remove_rows(rows, [("a newer row that replaces it", "product", is_replaced)])
-
-
-def check_repeated_days(rows: pl.DataFrame, block_rows: list[int], overlap: Overlap | None) -> None:
-    """Ask about a day that occurs several times, as after appending an export without its header."""
-    if overlap == "sum":
-        return
-    keys = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
-    days = _count_copies(rows, keys, pl.col("units").is_not_null()).filter(
-        pl.col("copy_counts").list.sum() == pl.col("len"), pl.col("units") >= _MIN_DISTINCT_UNITS_COUNT
-    )
-    causes = [
-        f"every row of {date} occurs {'twice' if count == 2 else f'{count} times'}"
-        for date, counts in days.select("date", "copy_counts").iter_rows()
-        if (count := math.gcd(*counts)) > 1
-    ]
-    if not rows["receipt"].count():
-        # A file of daily totals has one row for each product, and an earlier export may have fewer units.
-        blocks = pl.Series(sorted(block_rows), dtype=pl.UInt32).search_sorted(rows["row"], "right")
-        keys = rows.select("store", "product", "date_text", "time", "is_subtracted", block=blocks).hash_rows()
-        repeated_count = pl.col("copy_counts").list.len()
-        product_count = pl.col("len") - pl.col("copy_counts").list.sum() + repeated_count
-        days = _count_copies(rows, keys, pl.col("units") > 0).filter(
-            "is_restarted",
-            repeated_count >= (product_count / 2).clip(_MIN_REPEATED_PRODUCT_COUNT),
-            repeated_count.is_null().mean() >= _MIN_PLAIN_DAY_SHARE,
-            pl.col("len").filter(repeated_count.is_null()).median() >= 0.75 * product_count,
-        )
-        causes += [
-            f"most products have several rows on {date}, and one on other days" for date in days["date"]
-        ]
-    if causes:
-        raise Question(
-            f"{causes[0]}. If an appended export repeats that day, remove the copies, or append each export "
-            "with its header. Otherwise all are sales.",
-            [SalesOptions(overlap="sum")],
-        )
-
-
-def _count_copies(rows: pl.DataFrame, keys: pl.Series, is_counted: pl.Expr) -> pl.DataFrame:
-    """Return the row count `len` by `date`. The other columns describe its repeated `keys`, or are null."""
-    rows = rows.select("date", "units", key=keys).filter(is_counted, pl.col("date").is_not_null())
-    copies = rows.filter(_find_duplicates(rows["key"], rows["key"])).with_columns(
-        is_copy=~pl.col("key").is_first_distinct()
-    )
-    copies = copies.group_by("date").agg(
-        pl.n_unique("units"),
-        copy_counts=pl.col("key").unique_counts(),
-        is_restarted=(pl.col("is_copy").cum_max() == pl.col("is_copy")).all(),
-    )
-    return rows.group_by("date").len().join(copies, on="date", how="left").sort("date")
-
-
-def _find_duplicates(keys: pl.Series, counted_keys: pl.Series) -> pl.Series:
-    """Return whether each of `keys` is in `counted_keys` twice. Sorting needs less memory than hashing."""
-    counted_keys = counted_keys.sort()
-    return keys.is_in(counted_keys.filter(counted_keys == counted_keys.shift()).implode())
+    days = days.with_columns(is_replaced=days["index"].is_in(sales["index"].filter(masks[overlap]).implode()))
+    is_outdated = pl.col("is_replaced").mean().over("block", "date") >= _MIN_CONFIRMED_SHARE
+    # The newer export of a day lacks a sale that was voided, and one from before the start of its range.
+    lacking = days.filter(is_outdated, ~pl.col("index").is_in(sales["index"].implode()))
+    rows = rows.with_columns(is_lacking=select_rows(lacking) & (pl.col("units") != 0))
+    is_replaced = select_rows(days.filter("is_replaced"))
+    rows, replaced = remove_rows(rows, [("a newer row that replaces it", "product", is_replaced)])
+    is_lacking = rows.drop_in_place("is_lacking")
+    rows, outdated = remove_copies(rows, is_lacking, "a newer export of its day without it", options)
+    return rows, replaced + outdated
 
 
 def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[int]:
@@ -206,7 +151,7 @@ def _is_newest_first(sales: pl.DataFrame, days: pl.DataFrame) -> bool:
     is_descending = spans["last"][0] > spans["last"][-1]
     wins_tie = (units < 0) & ((first < 0) | is_descending)
     # Dates that descend through all blocks show the direction, whatever the units.
-    wins_tie |= is_descending and spans["last"].is_sorted(descending=True)
+    wins_tie |= is_descending and all(spans[name].is_sorted(descending=True) for name in ("first", "last"))
     is_upper_newer = (first <= 0) & ((last < 0) | ((last == 0) & wins_tie))
     votes = totals.select(
         is_upper_newer.filter(pl.col("key") == pl.col("key").shift(), units != 0)

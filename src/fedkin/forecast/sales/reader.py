@@ -12,6 +12,7 @@ from fedkin.forecast.sales.blocks import SectionAnswers, apply_sections
 from fedkin.forecast.sales.cells import add_repeated_row_column, arrange_cells, check_repeated_products
 from fedkin.forecast.sales.column_choice import choose_columns
 from fedkin.forecast.sales.column_inference import create_encoding_question
+from fedkin.forecast.sales.copies import remove_repeated_rows
 from fedkin.forecast.sales.daily_rows import sort_rows
 from fedkin.forecast.sales.dates import is_week_text
 from fedkin.forecast.sales.flag_columns import describe_unused_promotions
@@ -23,7 +24,7 @@ from fedkin.forecast.sales.options import (
     DateOrder,
     SalesOptions,
 )
-from fedkin.forecast.sales.overlaps import check_repeated_days, remove_overlaps
+from fedkin.forecast.sales.overlaps import remove_overlaps
 from fedkin.forecast.sales.quantities import (
     check_units_of_measure,
     subtract_returned_units,
@@ -120,9 +121,9 @@ class _SalesFile:
         # With only its last row, the table no longer keeps the columns of `rows` in memory.
         table = dataclasses.replace(table, cells=table.cells[[-1]])
         rows = parse_cells(rows, table, columns, headers, options, warnings)
-        rows, replaced = remove_overlaps(rows, blocks, options.overlap)
-        check_repeated_days(rows, list(blocks), options.overlap)
-        rows, excluded = rows.drop("time", "is_sale"), excluded + replaced
+        rows, replaced = remove_overlaps(rows, blocks, options)
+        rows, copies = remove_repeated_rows(rows, list(blocks), columns, table.header.cells, options)
+        rows, excluded = rows.drop("time", "is_sale"), excluded + replaced + copies
         check_last_number(rows, table, columns, options)
         rows = complete_units(rows, table, columns, headers, options, warnings)
         label_columns = list_label_columns(rows, columns, table.header.cells)

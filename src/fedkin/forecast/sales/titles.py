@@ -17,8 +17,8 @@ from fedkin.forecast.sales.text_columns import edit_texts, list_distinct, match_
 _Cells = tuple[str | None, ...]
 _WORD_PATTERN = re.compile(r"[^\W\d_]")
 _NUMBER_PATTERN = re.compile(r"-?\d+([.,]\d+)*")
-_CODE_PATTERN = r"^(# ?|0)\d+$"
-"""A number that is neither a page number nor a sum."""
+_CODE_PATTERN = r"^(# ?)?\d+$"
+"""A number that may name a store or a till."""
 _NO_SALES_PATTERN = (
     r"(?i)^((store |shop )?closed|(\w+ )?holiday|no (sales?|data)|none|null|nan?"
     r"|geschlossen|ruhetag|feiertag|ferm[eé]|f[eé]ri[eé]|cerrado|festivo|chiuso|fechado|gesloten)"
@@ -70,20 +70,24 @@ def find_blocks(table: Table, rows: pl.DataFrame, columns: Columns) -> dict[int,
     values.update(filter(None, itertools.chain(*distinct_cells)))
     titles = {cells: _create_title(cells, values) for cells in distinct_cells}
     starts = sale_rows.gather(sale_rows.search_sorted(pl.Series([row for row, _ in lines], dtype=pl.UInt32)))
+    numbers = {cells for cells, title in titles.items() if title and re.fullmatch(r"[1-9]\d*", title.text)}
+    number_starts = [start for start, (_, line) in zip(starts, lines, strict=True) if line in numbers]
+    if numbers and not _has_restart(rows, number_starts):
+        titles |= dict.fromkeys(numbers)  # They are page numbers.
     blocks: dict[int, list[Title | None]] = {sale_rows[0]: []}
     total_titles = {cells: title for cells in distinct_cells if (title := _create_total_title(cells))}
     day_starts: set[int] = set()
     footers: set[_Cells] = set()
     if total_titles:
         day_starts = _find_day_starts(rows) - {sale_rows[0]}
-        # A footer ends every group of days: it is also below the last sale, or between all days.
+        # A footer ends every group of days: it is also below the last sale, or between all of several days.
         cells, _ = _find_title_cells(table, rows, columns, table.cells["row"] > sale_rows[-1], sale_rows)
         footers.update(cells.drop("row").iter_rows())
         for total, title in total_titles.items():
             labeled = (
                 start for start, (_, line) in zip(starts, lines, strict=True) if title.text in (line or ())
             )
-            if day_starts.issubset(labeled):
+            if len(day_starts) > 1 and day_starts.issubset(labeled):
                 footers.add(total)
     for start, (row, line) in zip(starts, lines, strict=True):
         if line is None or titles.get(line):
@@ -116,6 +120,16 @@ def _find_day_starts(rows: pl.DataFrame) -> set[int]:
     """Return the row of each day's first sale."""
     sales = rows.select("row", day=edit_texts(rows["date"], remove_times)).filter(rows["is_sale"])
     return set(sales.group_by("day").agg(pl.min("row"))["row"])
+
+
+def _has_restart(rows: pl.DataFrame, first_rows: list[int]) -> bool:
+    """Return whether a sale in `first_rows` returns to an earlier day, or repeats a product of its day."""
+    day = pl.col("day")
+    sales = rows.select("row", "product", day=edit_texts(rows["date"], remove_times)).filter(rows["is_sale"])
+    is_restart = (~day.is_first_distinct() & (day != day.shift())) | ~pl.struct(
+        day, "product"
+    ).is_first_distinct()
+    return bool(sales.sort("row").select((is_restart & pl.col("row").is_in(first_rows)).any()).item())
 
 
 def _is_only_date(text: str) -> bool:
@@ -158,7 +172,10 @@ def _find_title_cells(
         if int(cells.name) not in map(table.find_index, table.layout.ignored_headers):
             is_word = match_pattern(others[cells.name], r"\p{L}")
             if key not in ("product", "store", "receipt"):
-                is_word |= has_one_cell & match_pattern(others[cells.name], _CODE_PATTERN)
+                is_code = has_one_cell & match_pattern(others[cells.name], _CODE_PATTERN)
+                if key in ("units", "price") or int(cells.name) in columns.number_indexes:  # It may be a sum.
+                    is_code &= match_pattern(others[cells.name], r"^(#|0\d)")
+                is_word |= is_code
             has_new_word = has_new_word | (is_word & ~is_known[key])
     has_units = keys["units"].is_not_null() if "units" in keys else is_entry
     if "units" in keys and "product" in keys:

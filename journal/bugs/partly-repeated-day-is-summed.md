@@ -1,0 +1,15 @@
+# A partly repeated day was summed
+
+**Found by** the maintainers, as a known issue of 0.5.0.
+
+**Symptom.** An export that was appended without a header, and repeated under half of a day's products or two receipts, was counted twice.
+
+**Cause.** A second till can write the same rows, so the reader chose that meaning without asking.
+
+**Fix.** `sales/copies.py` asks if most days have one row for each product and one day repeats a row or several products, and if receipts come back with only their earlier lines. `--copies` states the answer. Unlike `--overlap sum`, it does not also answer later overlaps between blocks. The question on a whole repeated day, which had only the answer that sums it, gets this one too.
+
+**Test.** `test_boundary_without_a_header_or_a_worded_title_gets_a_question`.
+
+**Failed attempt.** Asking about every second row of a product's day. A bulk sale or a coupon in a row of its own is plain use, and several tests of orders were refused. One product's row with other units is now a sale.
+
+**Cost.** Such files need one answer. With 6,000,000 rows the CPU time was unchanged (12.1 against 12.3 s for daily rows, 24 against 27 s for receipts; one run each on a busy machine). The 13 public sales files at hand read as before.
