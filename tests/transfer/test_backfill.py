@@ -119,3 +119,28 @@ def test_storage_usage_counts_the_uploads_of_a_backfill(backup):
         run_command(cluster, "federation", "restore", path)
         expected_bytes = len(clients) * SYNC_COUNT * 7 * 4
         wait_until(lambda: cluster.admin.list_usage()[0].storage_bytes == expected_bytes, "all are counted")
+
+
+@pytest.mark.parametrize("has_expired_uploads", [False, True])
+def test_storage_usage_includes_a_pending_backfill(tmp_path, has_expired_uploads):
+    def get_storage_bytes(cluster):
+        return cluster.admin.list_usage()[0].storage_bytes
+
+    with LocalCluster(1, archive=None) as source:
+        clients = create_long_history(source, "chain")
+        if has_expired_uploads:
+            all_bytes = get_storage_bytes(source)
+            source.admin.update_settings("chain", {"upload_retention_s": 1})
+            wait_until(
+                lambda: (get_storage_bytes(source) or all_bytes) < all_bytes / 4, "most uploads expire"
+            )
+            source.admin.update_settings("chain", {"upload_retention_s": 3600})
+            for sequence in range(SYNC_COUNT + 1, SYNC_COUNT + 100):
+                assert sync_client(clients[0], sequence).status == 200
+        max_bytes = get_storage_bytes(source)
+        transfer.back_up_federation(source.admin, "chain", tmp_path / "file")
+        min_bytes = get_storage_bytes(source)
+    with LocalCluster(1) as cluster:
+        restore_until_it_serves(cluster, tmp_path / "file")
+        wait_until(lambda: get_storage_bytes(cluster), "the uploads are counted")
+        assert min_bytes <= get_storage_bytes(cluster) <= max_bytes

@@ -178,6 +178,8 @@ class ExportSummary(Struct, frozen=True):
     extension_count: Counter = 0
     """The rows belong to a definition with this many `earlier_shapes`."""
     rollback_log: RollbackLog = []
+    retained_count: Counter | None = None
+    """The uploads that count toward `max_storage_bytes`. No rule may read it: release 0.5.0 drops it."""
 
 
 class PageRows(Struct, frozen=True):

@@ -35,7 +35,7 @@ class _Counts:
     retention_key: tuple[int, int]
     """That of the `Retention` under which `expired_count` was determined."""
     had_backfill: bool
-    """If so, `expired_count` includes uploads that had not arrived yet."""
+    """If so, `expired_count` is an estimate."""
 
 
 class StorageUsage:
@@ -165,6 +165,7 @@ class StorageUsage:
             for federation, retention, upload_count, had_backfill in changed:
                 with suppress(UnavailableError):
                     count = await self._count_expired_uploads(federation, retention, upload_count)
+                    count = _exclude_pending_uploads(federation, retention, count)
                     self._counts[federation.federation_id] = _Counts(
                         count, _get_retention_key(retention), had_backfill
                     )
@@ -194,6 +195,16 @@ class StorageUsage:
 
     def _get_upload_count(self, federation: Federation) -> int:
         return federation.table.upload_count
+
+
+def _exclude_pending_uploads(federation: Federation, retention: Retention, expired_count: int) -> int:
+    """The uploads that a backfill has yet to copy pass for expired. The source has counted them."""
+    backfill, progress = federation.lifecycle.pending_backfill, federation.lifecycle.imported
+    if not (backfill and progress and (summary := progress.summary) and summary.retained_count):
+        return expired_count
+    if retention.upload_horizon >= backfill.base.upload_id + backfill.id_offset:
+        return expired_count
+    return min(expired_count, max(0, summary.upload_count - summary.retained_count))
 
 
 def _get_retention_key(retention: Retention) -> tuple[int, int]:

@@ -98,6 +98,7 @@ class Exporter:
             cluster.erasure_count,
             federation.lifecycle,
         )
+        storage_bytes = self._node.storage.get_storage_bytes(self._context.registry.get_runtime(name))
         # A suspended federation has what its backup had, so a later restore lacks all changes since then.
         restore_point = lifecycle.restore_point if lifecycle.phase == "suspended" else None
         summary = ExportSummary(
@@ -113,6 +114,9 @@ class Exporter:
             credential_time_ms=lifecycle.credential_time_ms,
             extension_count=len(federation.definition.earlier_shapes),
             rollback_log=lifecycle.rollback_log,
+            retained_count=storage_bytes // payload_size_bytes
+            if storage_bytes and cluster.level >= 2
+            else None,
         )
         clients, client_cursor = _select_clients(federation, cursor, summary.round_id, encoded_clients)
 
