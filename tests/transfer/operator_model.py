@@ -1,7 +1,7 @@
 """An operator's actions on real clusters that share an archive, with a model of what must hold after each.
 
-The operator never passes `--trust-credentials`, and never repeats a completed change. Any command may be
-interrupted and repeated, and any request may arrive again later.
+The operator never passes `--trust-credentials` or a needless statement, and never repeats a completed change.
+Any command may be interrupted and repeated, and any request may arrive again later.
 """
 
 import json
@@ -30,6 +30,7 @@ class ExpectedClient:
     sequence: int = 0
     """Of the last upload, which a restore may have lost."""
     version: int = 0
+    was_erased: bool = False
 
 
 class Operator:
@@ -139,6 +140,7 @@ class Operator:
                 query = f"confirm={client_id}&history_id={history_id}&generation={generation}"
                 self.send_until_complete("DELETE", f"/clients/{client_id}/data?{query}")
         self.set_token(client_id, None)
+        self.clients[client_id].was_erased = True
         self.erased_uploads |= {(client_id, each + 1) for each in range(self.clients[client_id].sequence)}
 
     def change_credential(self, client_id):
@@ -151,7 +153,7 @@ class Operator:
 
             def send_upload():
                 sender = self.open_client(client_id, client.token)
-                if (client_id, 1) in self.erased_uploads and sender.send("GET", "/model").status != 200:
+                if client.was_erased and sender.send("GET", "/model").status != 200:
                     return None
                 response = sender.send("PUT", path, BODY)
                 assert response.status in (200, 429, 503, 504), response.body
@@ -194,7 +196,7 @@ class Operator:
         self.generator.choice([commands.roll_back_cluster, commands.start_from_copies])(self.production, path)
         self.uploads = set(uploads)
         self.check_no_token_works(self.production)
-        self.resume_federation(client_id)
+        self.resume_federation(client_id, take_over=True)
 
     def restart_cluster(self, client_id):
         commands.restart_nodes(self.production)
@@ -239,9 +241,10 @@ class Operator:
         if self.generator.random() < 0.3:
             cluster.admin.delete_federation(NAME, confirm=NAME)
 
-    def restore_in_place(self, client_id):
+    def restore_in_place(self, client_id, **options):
+        status = self.production.admin.find_phase(NAME)
         self.restore_backup()
-        self.resume_federation(client_id)
+        self.resume_federation(client_id, keep_training=bool(status and status.history_id), **options)
 
     def suspend_federation(self, client_id):
         self.run_interrupted(self.production, lambda admin: admin.suspend_federation(NAME), b"/phase")
@@ -274,7 +277,7 @@ class Operator:
         """The killed cluster returns with its disks after the take-over, and must not serve."""
         lost, index = self.production, self.generator.randrange(len(self.spares))
         self.production, self.spares[index] = self.spares[index], lost
-        self.restore_in_place(client_id)
+        self.restore_in_place(client_id, take_over=True)
         commands.restart_nodes(lost)
         self.check_no_token_works(lost)
 
@@ -313,9 +316,7 @@ class Operator:
             self.change_credential(client_id)
         self.run_interrupted(
             self.production,
-            lambda admin: admin.resume_federation(
-                NAME, confirm=NAME, take_over=True, keep_training=True, **options
-            ),
+            lambda admin: admin.resume_federation(NAME, confirm=NAME, **options),
             b"POST",
         )
 

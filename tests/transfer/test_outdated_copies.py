@@ -113,3 +113,23 @@ def test_setting_that_the_resumption_would_override_is_refused_over_http(tmp_pat
         response.assert_error(409, "conflict", "repeat this one after 'resume'")
         with pytest.raises(ConflictError, match="after 'resume'"):
             cluster.admin.update_settings("chain", {"neighbor_count": old_count})
+
+
+def test_own_outdated_chain_does_not_hide_the_owner_of_a_backup(tmp_path):
+    """The federation has been restored at a site with another archive, and its backup comes from there."""
+    with (
+        LocalCluster(1) as second,
+        LocalCluster(1, node_settings={"replaced_endpoints": second.endpoints}) as first,
+    ):
+        create_federation(first)
+        suspend_federation(first, "chain")
+        for source, target in (first, second), (second, first):
+            transfer.back_up_federation(source.admin, "chain", tmp_path / "backup")
+            transfer.restore_federation(target.admin, tmp_path / "backup", replaces=True)
+            if target is second:
+                run_command(second, *RESUME, "--take-over", "--trust-credentials")
+        resumption = *RESUME, "--trust-credentials", "--keep-training"
+        assert "still serves it" in run_command(first, *resumption, "--take-over", exit_code=1)
+        kill_nodes(second)
+        assert "--take-over" in run_command(first, *resumption, exit_code=1)
+        run_command(first, *resumption, "--take-over")

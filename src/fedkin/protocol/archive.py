@@ -182,6 +182,8 @@ class TakeOverPlan(Struct, frozen=True):
     missing_extension_count: int = 0
     blocks_move: bool = False
     """Whether the archive has changes that the federation's unfinished import does not descend from."""
+    lacks_history: bool = False
+    """Whether the chain is incomplete because it does not know the history of the restored backup."""
     later_upload: Receipt | None = None
     """For a copy that has served here, an upload that only another cluster's continuous backup has."""
     needs_training_statement: bool = False

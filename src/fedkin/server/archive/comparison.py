@@ -44,7 +44,11 @@ async def compare_with_chain(
         if not await _has_history(objects, head, status, history_id, imported.summary):
             cause = "it has no record of the cluster's history from which the backup was read"
             return replace(
-                plan, chain_state="incomplete", cause=cause, unconfirmed_erasure_ids=plan.erased_ids
+                plan,
+                chain_state="incomplete",
+                cause=cause,
+                lacks_history=True,
+                unconfirmed_erasure_ids=plan.erased_ids,
             )
         is_later = head.history_id != history_id or head.round_id >= imported.summary.round_id
     if not is_later:

@@ -160,7 +160,7 @@ class TakeOverService:
     ) -> None:
         federation = self._get_suspended_federation(name, precondition)
         settings, settings_generation = federation.settings, federation.settings_generation
-        lifecycle = federation.lifecycle
+        lifecycle, history_key = federation.lifecycle, federation.lifecycle.history_key
         if has_rehearsal_origin(lifecycle.origin_id) and not lifecycle.is_rehearsal:
             request = replace(request, is_rehearsal=True)
         plan, states, archived_override_ids, origin_id, _ = await self._create_plan(
@@ -193,6 +193,9 @@ class TakeOverService:
         self._repeater.check_request(federation, archived_logs, request)
         if request.is_dry_run:
             return
+        if later_settings != settings:  # It comes first, since a partition change raises the generation too.
+            record = SettingsRecord(name, settings_generation, later_settings, history_key)
+            await self._node.admin.commit_record(record)
         skipped_ids = set(request.skipped_erasure_ids)
         items = (
             (client_id, replace(state, erased_time_ms=0) if client_id in skipped_ids else state)
@@ -201,10 +204,6 @@ class TakeOverService:
         while batch := dict(itertools.islice(items, MAX_CREDENTIAL_COUNT)):
             await self._node.credentials.repeat_changes(name, batch, precondition, archived_override_ids)
         federation = self._get_suspended_federation(name, precondition)
-        if later_settings != settings:
-            await self._node.admin.commit_record(
-                SettingsRecord(name, settings_generation, later_settings, federation.lifecycle.history_key)
-            )
         await self._repeater.prepare_models(federation, archived_logs, request, precondition)
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
@@ -282,7 +281,10 @@ class TakeOverService:
         if federation.lifecycle.is_fenced and head and self._is_other_cluster(head, progress):
             sequences = _list_unarchived_sequences(federation)
             plan = replace(plan, unconfirmed_erasure_ids=plan.erased_ids, unarchived_sequences=sequences)
-        if not (owner := find_other_owner(context.config, context.state, federation, head, progress)):
+        owner = find_other_owner(context.config, context.state, federation, head, progress)
+        if not owner and plan.lacks_history:  # The chain says nothing about the backup's cluster.
+            owner, progress = find_other_owner(context.config, context.state, federation, None, None), None
+        if not owner:
             return plan
         origin_id = federation.lifecycle.origin_id
         is_running = not is_rehearsal and await owner.is_serving(federation.name, origin_id)
