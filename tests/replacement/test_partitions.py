@@ -84,7 +84,6 @@ def test_upload_from_another_partition_is_no_neighbor(cluster, name, tmp_path, e
     elif event == "rotation":
         fleet.clients[0] = Client(admin.rotate_client(name, "store-0"), tmp_path / "state")
     elif event == "rollback":
-        fleet.run_rounds(1, indexes=[0])
         fleet.roll_back(to_round=round_id, client_ids=["store-0"])
     fleet.run_rounds(1, indexes=[1, 2, 3])
     assert not any("store-0" in list_input_ids(model) for model in fleet.models[1:4])

@@ -21,6 +21,7 @@ SKEWED_NODE_SCRIPT = """
 import pathlib, sys, time
 path, get_time = pathlib.Path(sys.argv.pop(1)), time.time
 time.time = lambda: get_time() + float(path.read_text() or 0)
+time.time_ns = lambda: int(1e9 * time.time())
 from fedkin.cli import main
 main()
 """
