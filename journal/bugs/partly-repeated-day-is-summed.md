@@ -12,4 +12,4 @@
 
 **Failed attempt.** Asking about every second row of a product's day. A bulk sale or a coupon in a row of its own is plain use, and several tests of orders were refused. One product's row with other units is now a sale.
 
-**Cost.** Such files need one answer. With 6,000,000 rows the CPU time was unchanged (12.1 against 12.3 s for daily rows, 24 against 27 s for receipts; one run each on a busy machine). The 13 public sales files at hand read as before.
+**Cost.** Such files need one answer. With 6,000,000 rows the CPU time was unchanged (12.1 against 12.3 s for daily rows, 24 against 27 s for receipts; one run each on a busy machine). The four public chains read as before.
