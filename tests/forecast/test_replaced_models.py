@@ -1,6 +1,7 @@
 """The agent after head office has replaced or erased its cloud model."""
 
 import datetime
+import json
 import shutil
 
 import numpy as np
@@ -9,11 +10,12 @@ import pytest
 
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
+from fedkin.forecast.agent_state import load_or_create_secret
 from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME, recreate_initial_parameters
+from fedkin.protocol.schema import compute_digest
 from tests.client.fixtures import create_federation, single_node
 from tests.forecast.test_agent import PRODUCTS, create_sales, extend_catalog, store, write_catalog
 from tests.forecast.test_opening import DAY, NEW_STORE, VOLUME, enroll_new_store, write_plan
-from tests.known_issues.marks import check_behavior, mark_known_issue
 
 __all__ = ["create_federation", "single_node", "store"]
 
@@ -109,7 +111,6 @@ def test_opening_store_forecasts_without_the_model_of_its_erased_source(store):
     assert forecast.equals(store.read_forecast()) and not forecast.equals(copied)
 
 
-@mark_known_issue("a store that can train reads no model first")
 def test_first_upload_of_a_new_store_has_nothing_of_its_erased_source(store):
     store.run_command()
     noise = upload_noise(store, SECOND_HIDDEN_NAME, 0.03)
@@ -122,4 +123,54 @@ def test_first_upload_of_a_new_store_has_nothing_of_its_erased_source(store):
         parameters = client.get_model().parameters
     change = parameters[SECOND_HIDDEN_NAME] - recreate_initial_parameters(parameters)[SECOND_HIDDEN_NAME]
     share = (change * noise).sum() / np.square(noise).sum()
-    check_behavior(abs(share) < 0.2, f"the model has {share:.2f} of the erased upload's noise")
+    assert abs(share) < 0.2, f"the model has {share:.2f} of the erased upload's noise"
+
+
+def damage_secret_files(store):
+    paths = [store.directory / "a.state" / "secret.msgpack", store.directory / "a.secret"]
+    for path in paths:
+        path.write_bytes(b"")
+    return paths
+
+
+def test_store_with_an_unreadable_secret_forecasts_without_its_replaced_model(store):
+    admin, name = store.federation.cluster.admin, store.federation.name
+    store.run_command()
+    round_id = admin.get_phase(name).round_id
+    store.run_command()
+    damage_secret_files(store)
+    admin.rollback_federation(name, confirm=name, to_round=round_id)
+    store.run_command(exit_code=1)
+    assert any("has replaced the models" in warning for warning in store.read_report()["warnings"])
+
+
+def test_store_that_has_deleted_its_damaged_secret_shares_no_further_products(store):
+    def list_shared_rows(sequence):
+        return set(np.flatnonzero(store.federation.get_upload(sequence)["demand2.relative_levels"][:, 1]))
+
+    store.run_command()
+    for sequence in (2, 3):
+        for path in damage_secret_files(store):
+            path.unlink()
+        store.run_command()
+        assert any("is lost" in warning for warning in store.read_report()["warnings"])
+        assert list_shared_rows(sequence) <= list_shared_rows(1)
+
+
+@pytest.mark.parametrize("like", ["a", None])
+def test_only_a_copied_first_model_excuses_the_lost_secret_of_an_earlier_agent(store, like):
+    """The files are those that release 0.4.0 has after its first cycle with a copied model."""
+    store.run_command()
+    enroll_new_store(store, like=like)
+    store.run_command("--credentials", "new.toml")
+    for path in [*store.directory.glob("new.state/secret.*"), store.directory / "new.secret"]:
+        path.unlink()
+    paths = store.directory / "new.state" / "secret.msgpack", store.directory / "new.secret"
+    load_or_create_secret(*paths, has_uploaded=True)
+    for path in store.directory.glob("new.state/state.[01]"):
+        content = json.dumps(
+            json.loads(path.read_bytes().partition(b"\n")[2]) | {"format_version": 3}
+        ).encode()
+        path.write_bytes(compute_digest(content).encode() + b"\n" + content)
+    store.run_command("--credentials", "new.toml")
+    assert load_or_create_secret(*paths).is_replacement == (like is None)

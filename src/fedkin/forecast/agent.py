@@ -18,6 +18,7 @@ from fedkin.forecast.agent_state import (
     load_export_record,
     load_model,
     load_or_create_secret,
+    remove_replacement_secret,
     save_file,
     save_model,
 )
@@ -52,6 +53,8 @@ MAX_UNEXPLAINED_DAYS = 28
 """An export whose last sale is longer ago, without closures that explain it, is out of date."""
 MAX_UNCHANGED_DAYS = {1: 7, 7: 14}
 """The same, by `period_days`, for a file that has not been written for that long either."""
+_FIRST_FORMAT_WITH_COPIES = 4
+"""Of the client's state. The releases before it do not know copied models."""
 _STATE_WARNINGS = {
     "new": "new and forecast from other products' or stores' sales",
     "out_of_stock": "out of stock and forecast at their earlier demand",
@@ -100,6 +103,7 @@ class Cycle:
         self._settings = settings
         self._adopted_path = settings.state_directory / "adopted_model.msgpack"
         self._cloud_path = settings.state_directory / "cloud_model.msgpack"
+        self._secret_path = (settings.secret_directory or settings.state_directory) / "secret.msgpack"
         self._plan = dataclasses.replace(
             settings.plan, today=sales.get_business_date(datetime.datetime.now())
         )
@@ -129,7 +133,15 @@ class Cycle:
         self._load_candidate("cloud", self._cloud_path)
         self._check_export_age()
         self._check_export()
-        if "cloud" not in self.candidates or not self.data.is_trainable:  # No sync updates it then.
+        state = self._client.directory.state if isinstance(self._client, Client) else None
+        if state and state.format_version < _FIRST_FORMAT_WITH_COPIES:
+            self._repair_secret()
+        # No sync updates the model of a store that cannot train, and none has checked a copied one yet.
+        if (
+            "cloud" not in self.candidates
+            or not self.data.is_trainable
+            or not (state and state.highest_sequence)
+        ):
             with self._report_errors("not synced"):
                 self._read_cloud_model()
         if len(self._catalog) < len(self._catalog_file):
@@ -145,7 +157,19 @@ class Cycle:
             self._warnings.append("the history is too short to train on, so nothing was uploaded")
         elif "cloud" in self.candidates and self._has_secret:
             self._sync_model(trained)
+        elif "cloud" in self.candidates:
+            with self._report_errors("not synced"):
+                self._read_cloud_model()
         return self._write_forecast()
+
+    def _repair_secret(self) -> None:
+        """An earlier agent took the lineage of a copied first model for uploads whose secret it had lost."""
+        with suppress(FedkinError):
+            if isinstance(client := self._client, Client) and any(
+                entry.client_id != client.credentials.client_id
+                for entry in self._call_cluster(lambda client: client.get_lineage(1))[:1]
+            ):
+                remove_replacement_secret(self._secret_path, self._settings.secret_copy_path)
 
     def _sync_model(self, trained: Candidate) -> None:
         """After a rollback, discard every model, and train again from the one that it has assigned."""
@@ -173,10 +197,8 @@ class Cycle:
                 status.highest_sequence if status.restored_sequence is None else status.restored_sequence
             )
         self._has_forgotten_uploads = sequence > 0 and "cloud" not in self.candidates
-        if not model.lineage:  # These are the initial parameters, also if an erasure has emptied a copy.
+        if model.replacement or not model.lineage:  # It has no input that this store has trained since.
             self._discard_models(model.version, "head office")
-        elif model.replacement:  # It has no input that this store has trained since.
-            self._discard_models(model.replacement.version, "head office")
         self._keep_model("cloud", model)
 
     def _discard_models(self, version: int, cause: str) -> None:
@@ -204,8 +226,7 @@ class Cycle:
             self._add_candidate("trained", trained, start.cloud_version)
 
     def _load_secret(self) -> StoreSecret | None:
-        settings, secret = self._settings, None
-        path = (settings.secret_directory or settings.state_directory) / "secret.msgpack"
+        settings, path, secret = self._settings, self._secret_path, None
         with self._report_errors("not synced"):
             secret = load_or_create_secret(
                 path, settings.secret_copy_path, self._catalog.products, self._has_forgotten_uploads

@@ -1,10 +1,11 @@
 """What the store agent keeps between cycles: its models, the last export's summary and a secret."""
 
 import logging
+import os
 import secrets
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -102,7 +103,7 @@ def load_or_create_secret(
     """Return the secret that chooses the shared products and the noise, from `path` or else `copy_path`.
 
     A secret of format 1 chose products by their index in the catalog `products`, and keeps that choice.
-    `has_uploaded` says that the store must have had a secret.
+    `has_uploaded` says that the store must have had a secret, as does the marker beside `path`.
     """
     loaded: dict[Path | None, _SecretFile | None] = {}
     errors = []
@@ -116,12 +117,17 @@ def load_or_create_secret(
         raise errors[0]
     # A replacement gives way to the original, once that is restored.
     content = min(filter(None, (stored, copied)), key=lambda each: each.is_replacement, default=None)
+    has_marker = os.path.exists(marker_path := path.with_suffix(".created"))
     if content is None:
-        content = _SecretFile(secrets.token_bytes(SECRET_SIZE_BYTES), is_replacement=has_uploaded)
+        content = _SecretFile(
+            secrets.token_bytes(SECRET_SIZE_BYTES), is_replacement=has_uploaded or has_marker
+        )
     elif content.format_version == 1:
         content = _SecretFile(content.secret, list(map(normalize_code, products)))
     if content != stored:
         save_file(path, content)
+    if not (content.is_replacement or has_marker):
+        save_file(marker_path, _Version(1))
     copy_error = None
     if copy_path is not None and content != copied:
         try:
@@ -131,6 +137,13 @@ def load_or_create_secret(
     return StoreSecret(content.secret, content.indexed_products, content.is_replacement, copy_error)
 
 
+def remove_replacement_secret(*paths: Path | None) -> None:
+    for path in filter(None, paths):
+        with suppress(OSError, ConfigurationError):  # `load_or_create_secret` reports these.
+            if (content := _load_secret(path)) and content.is_replacement:
+                path.unlink()
+
+
 def _load_secret(path: Path) -> _SecretFile | None:
     try:
         return msgspec.msgpack.decode(path.read_bytes(), type=_SecretFile)
@@ -138,7 +151,7 @@ def _load_secret(path: Path) -> _SecretFile | None:
         return None
     except (OSError, ValueError) as error:
         raise ConfigurationError(
-            f"cannot read {path}: {error}. Restore it, or delete it for a new one"
+            f"cannot read {path}: {error}. Restore it, or delete it to continue without shared products"
         ) from error
 
 

@@ -1,0 +1,13 @@
+# Deleting a damaged secret revealed further products
+
+**Found by** an independent tester (a model) of the store agent.
+
+**Symptom.** A store followed the error's advice and deleted both secret files. Its next upload had 10 further products of 60, without a warning.
+
+**Cause.** The agent inferred a lost secret from uploads without a cached model. A cached model had to count against that, since agents before 0.3.0 had uploads and no secret.
+
+**Fix.** The fact is recorded: `secret.created` lies beside an original secret. With it, a new secret is a replacement, which shares nothing. The error no longer promises a new one.
+
+**Test.** `test_store_that_has_deleted_its_damaged_secret_shares_no_further_products`.
+
+**Limit.** A state directory gets the marker in its first cycle under this release.
