@@ -41,3 +41,15 @@ def test_restore_without_an_archive_revives_no_renewed_token(tmp_path):
         store.use_cluster(restored)
         response = store.send(store.credentials.token, path="/model")
         check_behavior(response.status != 200, "the replaced token reads its model")
+
+
+@mark_known_issue("a token that is newer than the backup looks like any other string")
+def test_caller_without_a_token_cannot_tell_a_suspended_federation_from_a_missing_one():
+    with LocalCluster(1) as cluster:
+        create_federation(cluster)
+        cluster.admin.suspend_federation("chain")
+        suspended, missing = (
+            RawClient(cluster, "guess").send("GET", f"/v1/federations/{name}/clients/a").status
+            for name in ("chain", "missing")
+        )
+        check_behavior(suspended == missing, f"the statuses {suspended} and {missing} differ")

@@ -1,9 +1,14 @@
 """Only the ledger and the log may stop a node: no other task's exception does, and no lack of threads."""
 
 import contextlib
+import errno
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.server.maintenance import history
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import create_body
@@ -134,3 +139,25 @@ def test_node_that_cannot_start_a_thread_keeps_running_and_recovers():
         marker_path.unlink()
         cluster.wait_until_ready()
         sync_until_served(client, 5)
+
+
+@pytest.mark.parametrize("kind", ["journal", "piece"])
+async def test_scrub_does_not_report_a_shortage_of_descriptors_as_damage(monkeypatch, kind):
+    def raise_shortage(*arguments):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    def verify_piece():
+        try:
+            raise_shortage()
+        except OSError as error:
+            raise DamagedPieceError(Path("piece"), error) from error
+
+    replica = Mock(**{"database.iterate_state_checks.return_value": iter(())})
+    store = replica.database.history.store
+    store.view.list_pieces.return_value = [Mock(verify_file=verify_piece, **{"info.size_bytes": 1})]
+    monkeypatch.setattr(history, "read_journal", raise_shortage if kind == "journal" else Mock())
+    with pytest.raises(OSError, match="Too many open files"):
+        await history.verify_history(replica)
+    assert (
+        not store.report_damage.called and not replica.database.history_maintenance.request_new_journal.called
+    )

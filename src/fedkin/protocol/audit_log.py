@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 EntryKind: TypeAlias = Literal["change", "download", "refusal"]
 IDS_PER_MILLISECOND = 4096
 UNKNOWN_OUTCOME = "unknown"
+REPETITION_WINDOW_S = 60.0
+REFUSAL_WINDOW_S = 3600.0
 
 
 class AuditEntry(Struct, frozen=True, kw_only=True, gc=False):
@@ -37,6 +39,12 @@ class AuditEntry(Struct, frozen=True, kw_only=True, gc=False):
     outcome: str = UNKNOWN_OUTCOME
     """`ok`, an error code, or `unknown` if the request is running or its node has failed meanwhile."""
     request_count: int = 1
+
+    @property
+    def max_time_s(self) -> float:
+        """The latest time that one of its requests can have."""
+        window_s = REFUSAL_WINDOW_S if self.kind == "refusal" else REPETITION_WINDOW_S
+        return self.time_s + window_s * (self.request_count > 1)
 
 
 class AuditPage(Struct, frozen=True):

@@ -84,6 +84,7 @@ class ReplacementApi(AdminApi):
         check_first_model_phase(federation, self.get_phase(federation).phase)
         if not (source := self.find_client(federation, like)):
             raise NotFoundError(f"client {like!r} is not enrolled in federation {federation!r}")
+        self._fetch_response(Request("GET", f"{get_path(federation, like)}/shapes"))  # It needs an owner too.
         has_upload = source.last_upload_time_s and not source.is_upload_undone
         if not (source.token_hash and (has_upload or self._has_lineage(federation, like))):
             raise ConflictError(f"client {like!r} is revoked, or has no model yet")

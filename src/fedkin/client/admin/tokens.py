@@ -10,7 +10,7 @@ import msgspec
 from fedkin.client.admin.api import ARCHIVE_TIMEOUT_S, AdminApi, ChangePendingError, create_json_request
 from fedkin.client.http.transport import Request, decode_json
 from fedkin.protocol.archive import PendingChanges
-from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, AuditEntry, AuditPage
+from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, REFUSAL_WINDOW_S, AuditEntry, AuditPage
 from fedkin.protocol.errors import AuthenticationError, ConflictError, InvalidRequestError, NotFoundError
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.tokens import (
@@ -93,11 +93,11 @@ class TokenApi(AdminApi):
         return TokenRevocation(descendants, self._list_issued_clients(token_ids, entries))
 
     def iterate_audit_log(self, *, start_time_s: float = 0.0) -> Iterator[AuditEntry]:
-        """Yield the entries from the Unix time `start_time_s` on, oldest first."""
-        after_id: int | None = max(0, int(1000 * start_time_s) * IDS_PER_MILLISECOND - 1)
+        """Yield the entries that may count a request from the Unix time `start_time_s` on, oldest first."""
+        after_id: int | None = max(0, int(1000 * (start_time_s - REFUSAL_WINDOW_S)) * IDS_PER_MILLISECOND - 1)
         while after_id is not None:
             page = self._fetch_message(Request("GET", f"/v1/audit-log?after_id={after_id}"), AuditPage)
-            yield from (each for each in page.entries if each.time_s >= start_time_s)
+            yield from (each for each in page.entries if each.max_time_s >= start_time_s)
             after_id = page.next_after_id
 
     def _revoke_descendants(self, token: TokenInfo) -> tuple[list[TokenInfo], list[AuditEntry]]:

@@ -40,7 +40,7 @@ from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.transfer.take_over import TakeOverService
 
 FEDERATION_PATH = "/v1/federations/{federation}"
-MAX_SETTINGS_BYTES = 16 * 2**10
+MAX_SETTINGS_BYTES = 64 * 2**10
 MAX_CREDENTIALS_BYTES = 384 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
 MAX_SHARD_COUNT = 256

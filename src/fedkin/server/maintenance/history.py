@@ -16,6 +16,7 @@ from fedkin.ledger.history.store import HistoryStore
 from fedkin.ledger.placement.durability import get_quorum_size
 from fedkin.ledger.replica import HistoryIncompleteError, Replica
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
+from fedkin.protocol.files import SHORTAGE_ERRORS
 from fedkin.server.state.context import NodeContext
 
 _POLL_INTERVAL_S = 1.0
@@ -136,6 +137,7 @@ async def _verify_journal(replica: Replica) -> None:
     try:
         await asyncio.to_thread(read_journal, store.directory, journal)
     except (OSError, ValueError) as error:
+        _raise_shortage(error)
         if journal.name == store.view.manifest.journal.name:
             _logger.error("history_damaged", cause=str(error))
             replica.database.history_maintenance.request_new_journal()
@@ -153,8 +155,15 @@ async def _verify_pieces(store: HistoryStore, bytes_per_s: float) -> None:
         try:
             await asyncio.to_thread(piece.verify_file)
         except DamagedPieceError as error:
+            _raise_shortage(error.__cause__)
             store.report_damage(error)
         await asyncio.sleep(max(piece.info.size_bytes, _MIN_SCRUB_COST_BYTES) / bytes_per_s)
+
+
+def _raise_shortage(error: BaseException | None) -> None:
+    """It is no damage, and the file is not verified either."""
+    if isinstance(error, OSError) and error.errno in SHORTAGE_ERRORS:
+        raise error
 
 
 def _is_history_complete(replica: Replica) -> bool:

@@ -12,7 +12,14 @@ import structlog
 from msgspec.structs import replace
 
 from fedkin.ledger.records import AuditRecord
-from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, UNKNOWN_OUTCOME, AuditEntry, AuditPage
+from fedkin.protocol.audit_log import (
+    IDS_PER_MILLISECOND,
+    REFUSAL_WINDOW_S,
+    REPETITION_WINDOW_S,
+    UNKNOWN_OUTCOME,
+    AuditEntry,
+    AuditPage,
+)
 from fedkin.protocol.errors import OutcomeUnknownError, PermissionDeniedError, UnavailableError
 from fedkin.protocol.messages import MAX_NODE_COUNT
 from fedkin.server.state.context import NodeContext
@@ -20,8 +27,6 @@ from fedkin.server.state.phases import get_time_ms
 from fedkin.server.state.principals import Principal
 
 PAGE_SIZE = 1000
-REPETITION_WINDOW_S = 60.0
-REFUSAL_WINDOW_S = 3600.0
 FLUSH_INTERVAL_S = 1.0
 FLOOD_WINDOW_DAYS = 30
 _MAX_PAGE_BYTES = 2**20

@@ -11,7 +11,7 @@ from fedkin.protocol.messages import FederationInfo, FederationSettings
 from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest
 from fedkin.protocol.shapes import check_extension, fill_parameters
 from fedkin.server.operations.admin import AdminService, parse_initial_parameters
-from fedkin.server.operations.preconditions import Precondition, check_generation
+from fedkin.server.operations.preconditions import Precondition, check_generation, report_partial_change
 
 
 async def extend_federation(
@@ -26,6 +26,8 @@ async def extend_federation(
             f"a setting or the shape of federation {name!r}", generation, precondition.generation
         )
         await _commit_extension(admin, federation, schema, payload)
+        with report_partial_change():
+            return await admin.get_federation(name)
     return await admin.get_federation(name)
 
 
