@@ -484,7 +484,6 @@ def test_federation_token_learns_neither_other_phases_nor_the_location_of_the_ar
                 assert str(tmp_path).encode() not in response.body
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan's cause is not filtered")
 def test_refused_deletion_does_not_show_the_archive_to_the_owner_of_one_federation(tmp_path):
     with LocalCluster(1, archive=tmp_path / "archive") as cluster:
         clusters.create_federation(cluster)

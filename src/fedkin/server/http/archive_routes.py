@@ -1,7 +1,6 @@
 """The routes that resume a federation from the archive, and that override the archive."""
 
 import structlog
-from msgspec.structs import replace
 
 from fedkin.object_store import open_store
 from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest, TakeOverResult
@@ -12,7 +11,6 @@ from fedkin.server.http.exchange import Request, Response, create_json_response,
 from fedkin.server.http.routing import route
 from fedkin.server.node import Node
 from fedkin.server.operations.preconditions import Precondition
-from fedkin.server.state.visibility import filter_archive_error
 from fedkin.server.transfer.take_over import TakeOverService
 
 _logger = structlog.get_logger()
@@ -30,7 +28,7 @@ class ArchiveRoutes:
         """Get the archived changes that a federation lacks, and whether another owner still runs."""
         name, is_rehearsal = request.get_name("federation"), request.get_integer("is_rehearsal", maximum=1)
         plan = await self._take_over.get_plan(name, is_rehearsal=bool(is_rehearsal))
-        return create_json_response(replace(plan, cause=filter_archive_error(plan.cause)))
+        return create_json_response(plan)
 
     @route("POST", FEDERATION_PATH + "/take-over", "owner", TakeOverResult, TakeOverRequest)
     async def resume_federation(self, request: Request) -> Response:

@@ -44,6 +44,7 @@ from fedkin.server.state.phases import (
     has_archive,
     has_rehearsal_origin,
 )
+from fedkin.server.state.visibility import filter_archive_error
 
 _ARCHIVE_TIMEOUT_S = 10.0
 
@@ -249,13 +250,13 @@ class TakeOverService:
                 receipt = await self._find_later_upload(context, store, federation, origin_id)
                 plan = replace(plan, later_upload=receipt)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
-            return _Findings(TakeOverPlan("unreachable", str(error)))
+            return _Findings(TakeOverPlan("unreachable", filter_archive_error(str(error))))
         lifecycle = federation.lifecycle  # Only the suspension that ends the import needs the statement.
         omissions = lifecycle.imported.omissions if lifecycle.imported and lifecycle.generation == 1 else []
         text = next((each.description for each in omissions if each.is_required), "")
         has_replaced = lifecycle.is_replacement and lifecycle.generation == 1
         plan = replace(plan, required_omission=text, needs_training_statement=has_replaced)
-        return findings._replace(plan=plan)
+        return findings._replace(plan=replace(plan, cause=filter_archive_error(plan.cause)))
 
     def _is_owner(self, federation: Federation, plan: TakeOverPlan) -> bool:
         """Whether this cluster has served the real federation last, and has no sign of being a copy."""
