@@ -8,8 +8,6 @@
 
 **Fix.** If the cloud model has an empty lineage, all models below its own version are discarded.
 
-**Still open.** A store that can train by then syncs from the cached copy (`test_first_upload_of_a_new_store_has_nothing_of_its_erased_source`). By the code, that copy also stays a candidate if the rebuilt one has other inputs left. Neither was attempted.
-
 **Cost.** None is known.
 
 **Test.** `test_opening_store_forecasts_without_the_model_of_its_erased_source`.
