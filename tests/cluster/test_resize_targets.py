@@ -2,19 +2,26 @@
 
 import functools
 import itertools
+import math
 import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.cluster.provision import create_member
-from fedkin.cluster.resize_targets import get_http_address, plan_members
+from fedkin.cluster.resize_targets import _find_invalidity, get_http_address, plan_members
+from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.placement.configuration import create_configuration
 from fedkin.ledger.placement.grid import create_node_mask
 from fedkin.ledger.records import ResizeRecord
-from fedkin.ledger.rules.resize import create_resize
+from fedkin.ledger.rules.resize import apply_resize, apply_step, create_resize
 from fedkin.ledger.state import create_state
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.server.resize.planner import plan_step
+
+SHARD_COUNT = 3
 
 
 def create_members(text):
@@ -108,6 +115,10 @@ def has_safe_sequence(current, requested, down_addresses):
     )
 
 
+REFUSED_SEEDS = (9, 11, 45, 58, 62, 63, 64, 68, 101, 142, 155, 156, 172, 195)
+"""Shrinks to 3 or 5 nodes that would keep too many dead machines in every sequence, and so never end."""
+
+
 @pytest.mark.parametrize("seed", range(200))
 def test_any_request_is_reached(seed):
     generator = random.Random(seed)
@@ -115,7 +126,8 @@ def test_any_request_is_reached(seed):
     current = generator.sample(pool, generator.randrange(1, 20, 2))
     requested = generator.sample(pool, generator.randrange(3, 20, 2))
     down_addresses = list(map(get_http_address, generator.sample(current, len(current) // 2)))
-    if not has_safe_sequence(current, requested, down_addresses):
+    if seed in REFUSED_SEEDS:
+        assert not has_safe_sequence(current, requested, down_addresses)
         with pytest.raises(ConfigurationError, match="since these are down"):
             list_resizes(current, requested, down_addresses)
         down_addresses = []
@@ -124,14 +136,57 @@ def test_any_request_is_reached(seed):
     assert sorted(map(get_http_address, final)) == sorted(map(get_http_address, requested))
 
 
+def can_nodes_finish(current, members, down_nodes):
+    """Run the nodes' planner and the ledger's rules. The machines of `down_nodes` never return."""
+    cluster = create_state(len(current)).cluster
+    cluster.configuration = create_configuration(current)
+    if apply_resize(cluster, ResizeRecord(1, members, current)) is not Verdict.APPLIED:
+        return False
+    resize, status = cluster.resize, PeerStatus(True, is_target_voting=True, is_target_repaired=True)
+    running_nodes = set(range(len(members))) - set(down_nodes) | set(resize.new_nodes)
+    resize.founder_ids, resize.standby_nodes = dict.fromkeys(running_nodes, "id"), resize.replaced_nodes
+    for nodes in (running_nodes - set(down_nodes), running_nodes):
+        record = plan_step(cluster, dict.fromkeys(nodes, status), math.inf)
+        if not record or apply_step(cluster, record) is not Verdict.APPLIED:
+            return False
+        resize.converted_incarnations = {node: cluster.nodes[node].incarnation for node in running_nodes}
+    return resize.step == "sealed"
+
+
+@pytest.mark.parametrize("next_count", [3, 5, 7, 9])
+@pytest.mark.parametrize("node_count", [3, 5, 7, 9])
+def test_step_is_refused_for_dead_machines_only_if_the_nodes_could_not_finish_it(node_count, next_count):
+    """`has_safe_sequence` states the command's rule, so this compares that rule with the nodes' own."""
+    current = [create_member(f"old{node}", 7400) for node in range(node_count)]
+    kept_count = min(node_count, next_count)
+    for down_nodes, replaced_nodes in itertools.product(
+        list_minorities(node_count), list_minorities(kept_count)
+    ):
+        members = [
+            replace(create_member(f"new{node}", 7400), first_generation=1)
+            if node >= node_count or node in replaced_nodes
+            else current[node]
+            for node in range(next_count)
+        ]
+        down_addresses = {get_http_address(current[node]) for node in down_nodes}
+        is_accepted = not _find_invalidity(current, members, down_addresses, ())
+        kept_down_nodes = [node for node in down_nodes if node < next_count]
+        assert is_accepted == can_nodes_finish(current, members, kept_down_nodes)
+
+
+def list_minorities(node_count):
+    sizes = range(node_count // 2 + 1)
+    return [each for size in sizes for each in itertools.combinations(range(node_count), size)]
+
+
 def list_layouts(node_count):
-    """Return the valid zones of that many nodes, up to a renaming. Of seven nodes, every eighth."""
+    """Return the valid zones of that many nodes, up to a renaming."""
     layouts = [
         each
         for each in itertools.product("xyz", repeat=node_count)
         if max(Counter(each).values()) <= node_count // 2 and list(dict.fromkeys(each)) == ["x", "y", "z"]
     ]
-    return [(None,) * node_count, *layouts[:: 1 + len(layouts) // 25]]
+    return [(None,) * node_count, *layouts]
 
 
 def list_requests(layout, requested_count):
@@ -146,22 +201,20 @@ def list_requests(layout, requested_count):
                     yield [create_member(host, 7400, zone) for host, zone in zip(hosts, zones, strict=True)]
 
 
+@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 @pytest.mark.parametrize("requested_count", [3, 5, 7])
 @pytest.mark.parametrize("node_count", [3, 5, 7])
-def test_every_step_has_valid_real_zones_and_a_running_quorum(node_count, requested_count):
-    """All layouts, requests and dead minorities. Of more than 3,000 cases with zones, a seeded sample."""
-    cases = {False: [], True: []}
-    down_sets = [
-        each
-        for size in range(node_count // 2 + 1)
-        for each in itertools.combinations(range(node_count), size)
-    ]
+def test_every_step_has_valid_real_zones_and_a_running_quorum(node_count, requested_count, shard_index):
+    """All layouts, requests and dead minorities. Of the 9 million of seven nodes in zones, a sample."""
+    cases, generator = [], random.Random(0)
     for layout in list_layouts(node_count):
         current = [create_member(f"old{node}", 7400, zone) for node, zone in enumerate(layout)]
-        requests = list_requests(layout, requested_count)
-        cases[bool(layout[0])] += itertools.product([current], requests, down_sets)
-    samples = [random.Random(0).sample(each, min(len(each), 3000)) for each in cases.values()]
-    counts = Counter(check_resizes(*case) for case in itertools.chain(*samples))
+        requests, down_sets = list(list_requests(layout, requested_count)), list_minorities(node_count)
+        if node_count == 7 and layout[0]:
+            cases += [(current, generator.choice(requests), generator.choice(down_sets)) for _ in range(60)]
+        else:
+            cases += itertools.product([current], requests, down_sets)
+    counts = Counter(check_resizes(*case) for case in cases[shard_index::SHARD_COUNT])
     assert counts[True] > counts[False] / 4
 
 
