@@ -20,3 +20,7 @@ A call now has as many records as the last one read in 0.25 s.
 **Cost.** The doublings waste reads: the script's repair took 10,557 for 6,000, and the node was ready 61 s after the script's start. A read from a source that was slow and then hangs still ends after 4 s.
 
 **Test.** `test_wiped_node_is_repaired_from_slow_disks`.
+
+**A regression.** An independent tester (a model) of the core made the only holder of a slice slow, on seven nodes of which two were wiped. Their repair had not ended after 120 s, against 17 s in 0.5.0, and reads on healthy nodes took over 30 s.
+The longer timeouts relied on the ranking to avoid a slow source, but the copy of a slice and the choice of symbols both prefer any holder to parity. Sources are now asked in the order of their timeout factors, and a slower one only after
+all faster ones have answered. If all disks are slow, a slice is decoded instead of copied, which reads twice as much. The test is `test_only_holder_of_a_slice_is_not_asked_while_it_is_slow_and_the_others_suffice`.

@@ -7,7 +7,14 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.placement.configuration import Configuration
+from fedkin.ledger.state import Upload
+from fedkin.protocol.schema import compute_digest
+from fedkin.server.holder.builder import FragmentBuilder
+from fedkin.server.holder.codec import FragmentCodec
+from fedkin.server.holder.reader import UploadReader
+from fedkin.server.holder.symbols import create_packed_fragments
 from fedkin.server.stand_ins import stand_ins
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -68,3 +75,25 @@ def test_uploads_that_wait_for_stand_ins_have_a_memory_limit(monkeypatch):
     blends.pop()(None)
     sender.send_uploads([(Mock(), bytes(16), payload)])
     assert len(blends) == 16
+
+
+async def test_only_holder_of_a_slice_is_not_asked_while_it_is_slow_and_the_others_suffice():
+    configuration, payload = Configuration((0, 1, 0, 1, 0, 1, 0)), np.arange(6000).astype(np.uint8)
+    codec, asked_nodes = FragmentCodec(configuration.grid, len(payload)), []
+    upload = Upload(1, "f", "a", 1, 1, compute_digest(payload), bytes(15) + b"1", 0, 1, 0.0, 0, 1, 127)
+    context = Mock(config=SimpleNamespace(node_index=1))
+    context.state.cluster.configuration, context.peers.node_index = configuration, 1
+    context.peers.get_status, context.peers.get_serving_nodes = lambda node: PeerStatus(), dict
+    context.peers.cross_zone_nodes = ()
+    context.registry.get_runtime("f").get_schema(None).size_bytes = len(payload)
+
+    async def request_fragments(node, request, size_bytes):
+        asked_nodes.append(node)
+        fragment = payload[:0] if node in (1, 3) else codec.encode_fragment(payload, node, 1)
+        return create_packed_fragments(np.array([len(fragment)]), fragment)
+
+    reader = UploadReader(context, Mock())
+    reader.request_fragments = request_fragments
+    reader._slow_sources.record_request(5, 2.1, 2.0)
+    built = await FragmentBuilder(context, reader).build_fragments(configuration, [upload], 0)
+    assert not built.list_missing() and 5 not in asked_nodes

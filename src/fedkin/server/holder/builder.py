@@ -95,7 +95,7 @@ class FragmentBuilder:
     async def _copy_slices(self, source: Configuration, slice_index: int, built: BuiltFragments) -> None:
         holders = set(source.grid.list_holders(slice_index)) - {self._context.config.node_index}
         for node in self._reader.rank_sources(holders):
-            if missing := built.list_missing():
+            if (missing := built.list_missing()) and self._reader.get_slowness(node) == 1:
                 sizes = SYMBOLS_PER_SLICE * get_symbol_sizes(
                     source.grid, get_payload_sizes(self._context, missing)
                 )

@@ -1,6 +1,7 @@
 """Reads uploads back from the fragments on the nodes, many at a time and of any federations."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
@@ -127,7 +128,6 @@ class UploadReader:
         grid = configuration.grid
         received = SymbolSet(grid, symbol_sizes, expected_parity_counts)
         sources = list(nodes) or self.rank_sources(range(grid.node_count))
-        stalled_nodes = get_read_stalled_nodes(self._context)
 
         async def fetch_from_node(node: int, indexes: list[int]) -> None:
             size_bytes = grid.data_count * int(symbol_sizes[indexes].sum())
@@ -140,28 +140,36 @@ class UploadReader:
             else:
                 received.add_fragments(node, indexes, fragments)
 
-        while requests := received.choose_requests(
-            [each for each in sources if each not in stalled_nodes], sources
-        ):
+        while requests := received.choose_requests(*self._group_by_slowness(sources)):
             await asyncio.gather(*map(fetch_from_node, requests, requests.values()))
         decoded = await asyncio.to_thread(received.decode_symbols, symbols)
         return decoded, received.are_all_answered().tolist()
 
     def rank_sources(self, nodes: Iterable[int]) -> list[int]:
         """Shuffle the reachable `nodes`, with this one and its zone first, and slow ones last."""
-        peers, stalled_nodes = self._context.peers, get_read_stalled_nodes(self._context)
+        peers = self._context.peers
         lagging_nodes = {node for node, status in peers.get_serving_nodes().items() if status.is_lagging}
         return sorted(
             filter(peers.is_alive, nodes),
             key=lambda node: (
-                node in stalled_nodes,
-                self._slow_sources.get_timeout_factor(node) > 1,
+                self.get_slowness(node),
                 node != peers.node_index,
                 node in lagging_nodes,
                 node in peers.cross_zone_nodes,
                 random.random(),
             ),
         )
+
+    def get_slowness(self, node: int) -> float:
+        """Return 1 for a node that has been in time, and infinity for one whose reads make no progress."""
+        status = self._context.peers.get_status(node)
+        return math.inf if status and status.is_read_stalled else self._slow_sources.get_timeout_factor(node)
+
+    def _group_by_slowness(self, nodes: Sequence[int]) -> list[list[int]]:
+        """Decoding from the parity of faster nodes takes less time than a slow holder's slice."""
+        values = list(map(self.get_slowness, nodes))
+        pairs = list(zip(nodes, values, strict=True))
+        return [[node for node, value in pairs if value == each] for each in sorted(set(values))]
 
     async def request_fragments(
         self, node: int, request: msgspec.Struct, size_bytes: int, timeout_s: float = TRANSFER_TIMEOUT_S
@@ -256,10 +264,6 @@ def list_active_tags(context: NodeContext) -> list[int]:
 def select_retired_keys(context: NodeContext, keys: Keys) -> Keys:
     tags = get_tags(keys)
     return keys[are_layout_tags(tags) & ~np.isin(tags, list_active_tags(context))]
-
-
-def get_read_stalled_nodes(context: NodeContext) -> set[int]:
-    return {node for node, status in context.peers.get_serving_nodes().items() if status.is_read_stalled}
 
 
 def create_read_error(upload: Upload, *, is_lost: bool) -> FedkinError:

@@ -72,14 +72,14 @@ class SymbolSet:
         self._addresses[indexes, node] = fragments.addresses
         self._buffers.append(fragments.buffer)
 
-    def choose_requests(self, nodes: Sequence[int], last_nodes: Sequence[int] = ()) -> dict[int, list[int]]:
-        """Return by node the indexes of the uploads to request next, from the earliest of `nodes`.
+    def choose_requests(self, *tiers: Sequence[int]) -> dict[int, list[int]]:
+        """Return by node the indexes of the uploads to request next, from the earliest nodes of a tier.
 
-        `last_nodes` are asked only after all others have answered.
+        The nodes of a later tier are asked only after all earlier ones have answered.
         """
         requests = defaultdict[int, list[int]](list)
         for counts, indexes in self._group_uploads().items():
-            for node in self._choose_nodes(counts, nodes) or self._choose_nodes(counts, last_nodes):
+            for node in next(filter(None, (self._choose_nodes(counts, nodes) for nodes in tiers)), ()):
                 requests[node] += indexes
         return requests
 
