@@ -86,10 +86,13 @@ def test_copy_with_extra_entries_is_replaced_if_the_other_copies_start_without_i
         cluster.assert_consistent()
 
 
-def test_rolled_back_member_elects_no_leader_before_the_longest_log_has_started(monkeypatch):
-    with LogCluster(node_settings={"election_timeout_ms": 1000}) as cluster:
+@pytest.mark.parametrize(("election_timeout_ms", "delay_s"), [(1000, 4), (400, 16)])
+def test_rolled_back_member_elects_no_leader_before_the_longest_log_has_started(
+    monkeypatch, election_timeout_ms, delay_s
+):
+    with LogCluster(node_settings={"election_timeout_ms": election_timeout_ms}) as cluster:
         roll_back_last_second(cluster)
-        start_with_delayed_etcd(cluster, 0, "sleep 4", monkeypatch)
+        start_with_delayed_etcd(cluster, 0, f"sleep {delay_s}", monkeypatch)
         for index in (1, 2):
             cluster.start_node(index, wait=False)
         cluster.wait_until_ready([1])

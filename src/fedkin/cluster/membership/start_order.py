@@ -13,6 +13,7 @@ import structlog
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.cluster.etcd.process import get_member_directory
+from fedkin.cluster.etcd.raft_transport import RaftTransport
 from fedkin.cluster.etcd.wal import read_log_end
 from fedkin.cluster.network.peers import GenerationPeers, PeerError
 from fedkin.ledger.placement.durability import get_fault_tolerance
@@ -20,6 +21,8 @@ from fedkin.ledger.placement.durability import get_fault_tolerance
 _RETRY_INTERVAL_S = 0.05
 _TIMEOUT_ELECTION_COUNT = 20
 """After this many election timeouts without a quorum, a member that should provide it counts as failed."""
+_MAX_LOADING_TIME_S = 45.0
+"""The time in which a peer's etcd reads its data does not count toward that, up to this limit."""
 
 _logger = structlog.get_logger()
 
@@ -32,6 +35,8 @@ class MemberStart(msgspec.Struct, frozen=True):
     has_started: bool
     last_entry: tuple[int, int] = (0, 0)
     """The (term, index) at which the member's Raft log ends, if it was requested and is readable."""
+    is_loading: bool = False
+    """Whether its first etcd process runs, and does not answer yet."""
 
 
 def may_start_member(node_index: int, members: Mapping[int, MemberStart], node_count: int) -> bool:
@@ -47,6 +52,7 @@ class StartOrder:
         self._config = config
         self._peers = peers
         self.has_started = False
+        self.is_first_run = True
         self._log_reading: asyncio.Future[tuple[int, int]] | None = None
         peers.register(GetMemberStart, self._handle_request)
 
@@ -57,8 +63,11 @@ class StartOrder:
         config, minority = self._config, get_fault_tolerance(self._config.node_count)
         if len(witness_indexes) <= minority:
             return
+        timeout_s = _TIMEOUT_ELECTION_COUNT * config.election_timeout_ms / 1000
+        loop = asyncio.get_running_loop()
+        loading_deadline = loop.time() + _MAX_LOADING_TIME_S
         try:
-            async with asyncio.timeout(_TIMEOUT_ELECTION_COUNT * config.election_timeout_ms / 1000):
+            async with asyncio.timeout(timeout_s) as timeout:
                 members = await self._collect_members(witness_indexes, should_read_log=False)
                 # Only nodes without a quorum read their logs, since that takes up to a second.
                 if sum(member.has_started for member in members.values()) <= minority:
@@ -69,6 +78,9 @@ class StartOrder:
                     ):
                         return
                 while not await has_remote_quorum():
+                    members = await self._collect_members(witness_indexes, should_read_log=False)
+                    if any(each.is_loading for each in members.values()) and loop.time() < loading_deadline:
+                        timeout.reschedule(loop.time() + timeout_s)
                     await asyncio.sleep(_RETRY_INTERVAL_S)
         except TimeoutError:
             _logger.warning("etcd_member_started_without_quorum")
@@ -92,7 +104,9 @@ class StartOrder:
         self, request: GetMemberStart, buffers: Sequence[object]
     ) -> tuple[MemberStart, Sequence[bytes]]:
         if not request.should_read_log:
-            return MemberStart(self.has_started), ()
+            is_loading = self.has_started and self.is_first_run
+            is_loading = is_loading and not await RaftTransport(self._config).probe_local_member()
+            return MemberStart(self.has_started, is_loading=is_loading), ()
         # The requests of all starting nodes share a reading, unless the log may have grown since.
         if not self._log_reading or (self.has_started and self._log_reading.done()):
             self._log_reading = asyncio.ensure_future(asyncio.to_thread(self._read_last_entry))

@@ -110,6 +110,7 @@ class EtcdSupervisor:
                     await self._abandon_member("etcd cannot run on its data")
             except OSError as error:
                 _logger.error("etcd_supervision_failed", error=str(error))
+            self._start_order.is_first_run = False
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
@@ -246,6 +247,7 @@ class EtcdSupervisor:
             self._state.etcd_versions[self._config.node_index] = program.version
             await self._witness.record_start()
         self._is_voter = self._start_order.has_started = True
+        self._start_order.is_first_run = False
         self._has_joined.set()
         _logger.info("etcd_member_voting", member_id=f"{status.header.member_id:x}")
         await _wait_for_first(
