@@ -1,12 +1,16 @@
 """Power cuts and read errors in the files from which a starting node decides whether its member may vote."""
 
+import errno
 import fcntl
 import math
 import os
 import shutil
 import struct
 import subprocess
+import time
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -100,3 +104,23 @@ def test_restore_in_place_is_recognized_without_birth_times(without_birth_times,
 def test_earlier_marker_without_a_birth_time_shows_no_copy(without_birth_times, tmp_path):
     (tmp_path / "disk-marker.1").write_bytes(b"13 0.000000000\n")
     assert not read_copy_id(tmp_path)
+
+
+@pytest.mark.parametrize("write_count", [1, 2, 3])
+def test_restore_in_place_is_recognized_without_generations(
+    without_birth_times, tmp_path, monkeypatch, write_count
+):
+    monkeypatch.setattr(fcntl, "ioctl", Mock(side_effect=OSError(errno.ENOTTY, "as on NFS")))
+    (original := tmp_path / "original").mkdir()
+    write_marker(original)
+    shutil.copytree(original, tmp_path / "copy")
+    for _ in range(write_count):
+        time.sleep(0.02)  # Longer than a tick of the kernel's clock.
+        write_marker(original)
+        assert not read_copy_id(original)
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="crash"):
+        patch.setattr(Path, "replace", Mock(side_effect=OSError("crash")))
+        write_marker(original)
+    assert not read_copy_id(original)
+    shutil.copytree(tmp_path / "copy", original, dirs_exist_ok=True)
+    assert get_copy_time_s(read_copy_id(original)) == math.inf

@@ -17,10 +17,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import sync_directory
+from fedkin.protocol.files import sync_directory, sync_path
 
 _MARKER_NAME = "disk-marker.1"
 """The 1 is the format version."""
+_STAMP_NAMES = ("disk-marker.a", "disk-marker.b")
+"""Without birth times and generations, as on NFS, the marker holds the change time of one of these files."""
+_UNKNOWN_TIME = b" 0.000000000\n"
 _AT_FDCWD = -100
 _STATX_INO_AND_BTIME = 0x100 | 0x800
 _STATX_FIELDS = struct.Struct("=32xQ40xqI164x")
@@ -41,6 +44,9 @@ def read_copy_id(data_path: Path) -> str:
     try:
         with _marker_lock:
             identity, content = _read_identity(path), _read_marker(path)
+            if identity.endswith(_UNKNOWN_TIME):
+                stamped = [_add_change_time(identity, data_path / name) for name in _STAMP_NAMES]
+                identity = content if content in stamped else max(stamped)
     except FileNotFoundError:
         return ""
     except OSError as error:
@@ -50,7 +56,7 @@ def read_copy_id(data_path: Path) -> str:
     has_same_inode = content.partition(b" ")[0] == identity.partition(b" ")[0]
     if content == identity or (has_same_inode and _get_file_system_type(path) == _BTRFS_SUPER_MAGIC):
         return ""
-    if has_same_inode and content.endswith(b" 0.000000000\n") and b" 0." in identity:
+    if has_same_inode and content.endswith(_UNKNOWN_TIME) and b" 0." in identity:
         return ""  # Releases before 0.4.0 store no generation.
     return identity.decode().strip()
 
@@ -72,13 +78,28 @@ def _replace_marker(path: Path) -> None:
     # rsync compares modification times in whole seconds.
     modified_at_s = max(time.time(), path.stat().st_mtime + 1 if path.exists() else 0)
     with new_path.open("wb") as file:
-        file.write(_read_identity(new_path))
+        identity = _read_identity(new_path)
+        file.write(_renew_stamp(identity, path) if identity.endswith(_UNKNOWN_TIME) else identity)
         file.flush()
         os.utime(file.fileno(), (modified_at_s, modified_at_s))
         os.fsync(file.fileno())
     new_path.replace(path)
     new_path.touch()  # A file that vanishes would fail a copy of the running node's directory.
     sync_directory(path.parent)
+
+
+def _renew_stamp(identity: bytes, path: Path) -> bytes:
+    """Change the file that the marker at `path` does not refer to, so that it stays valid in a crash."""
+    first, second = (path.with_name(name) for name in _STAMP_NAMES)
+    is_first_used = path.exists() and _read_marker(path).endswith(_add_change_time(b"", first))
+    (stamp_path := second if is_first_used else first).touch()
+    sync_path(stamp_path)
+    return _add_change_time(identity, stamp_path)
+
+
+def _add_change_time(identity: bytes, stamp_path: Path) -> bytes:
+    change_time_ns = stamp_path.stat().st_ctime_ns if stamp_path.exists() else 0
+    return b"%s 0.%09d\n" % (identity.partition(b" ")[0], change_time_ns)
 
 
 def _read_marker(path: Path) -> bytes:
