@@ -1,5 +1,6 @@
 """A node's files of each generation: its logs, its members, and the marker of a removed node."""
 
+import os
 import re
 import secrets
 import shutil
@@ -21,16 +22,19 @@ from fedkin.cluster.membership.disk_identity import (
 )
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.protocol.errors import ConfigurationError
-from fedkin.protocol.files import create_directory, list_paths, sync_directory, write_atomically
+from fedkin.protocol.files import can_allocate, create_directory, list_paths, sync_directory, write_atomically
 
 _FOUNDER_FILE_NAME = "founder-id.1"
 _ERASURE_FILE_NAME = "erasing.1"
 """Exists during an erasure. It is empty, so it needs no space."""
 _REMOVAL_FILE_NAME = "removed.1"
 """Holds the `Member.first_generation` of the removed machine. Each 1 is a format version."""
+_BALLAST_FILE_NAME = "ballast"
+_BALLAST_BYTES = 12 * 2**20
+"""Enough for the write-ahead logs of the ledger and the embedded log."""
 _DATA_PREFIXES = ("ledger", "segments", "fragments")
 _ERASED_NAME = re.compile(
-    r"etcd(-\d+)?|ledger(\.sqlite(-\w+)*|-history)|segments|fragments|snapshots|damaged"
+    r"etcd(-\d+)?|ledger(\.sqlite(-\w+)*|-history)|segments|fragments|snapshots|damaged|ballast"
     r"|(trim-bound|retired-leases|scrub-(position|end)|purged-(count|segments))\.\d+|upload-quota\.json"
 )
 
@@ -76,6 +80,19 @@ def prepare_data_directory(config: NodeConfig) -> None:
             )
         path.unlink()
         sync_directory(config.data_path)
+    if config.node_count == 1:
+        _update_ballast(config.data_path / _BALLAST_FILE_NAME)
+
+
+def _update_ballast(path: Path) -> None:
+    """A start must write, and no peer serves a single node's reads. So it keeps space for a full disk."""
+    with suppress(OSError):
+        if not can_allocate(path.parent, _BALLAST_BYTES):
+            path.unlink()
+            sync_directory(path.parent)  # ext4 reuses the blocks only after the commit.
+        elif not path.exists() and can_allocate(path.parent, 2 * _BALLAST_BYTES):
+            with path.open("wb") as file:
+                os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)
 
 
 def erase_data_directory(config: NodeConfig) -> None:
