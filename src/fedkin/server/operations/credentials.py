@@ -5,8 +5,11 @@ import itertools
 import re
 from collections.abc import Iterable, Mapping
 
+import numpy as np
 from msgspec.structs import replace
 
+from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.ledger.history.rows import UPLOADS
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
@@ -244,9 +247,18 @@ class CredentialService:
         replica, upload_ids = self._context.replica, []
         if client.highest_sequence > client.erased_sequence:
             await replica.sync_history()
-            upload_ids = await asyncio.to_thread(
-                replica.database.history.list_retained_ids, federation.name, client.client_id
-            )
+            try:
+                upload_ids = await asyncio.to_thread(
+                    replica.database.history.list_retained_ids, federation.name, client.client_id
+                )
+            except DamagedPieceError:
+                statuses = self._context.peers.get_statuses()
+                del statuses[self._context.config.node_index]
+                if len(statuses) + 1 < self._context.peers.node_count or any(
+                    each.is_repaired for each in statuses.values()
+                ):
+                    raise
+                upload_ids = await self._list_possible_ids(federation, client)
         # The client is revoked, and no new model takes its uploads, or the federation is suspended, and a new
         # model takes only its latest one.
         input_ids: set[int] = set()
@@ -254,6 +266,26 @@ class CredentialService:
             input_ids |= find_current_inputs(federation, upload_ids[:-1], start, start + _CLIENTS_PER_STEP)
             await asyncio.sleep(0)
         return sorted(input_ids) + upload_ids[-1:]
+
+    async def _list_possible_ids(self, federation: Federation, client: Client) -> list[int]:
+        """No node can read some receipts, so every superseded input among them counts as the client's."""
+        history, table = self._context.replica.database.history, federation.table
+        rows = table.columns[: table.client_count]
+        input_ids = np.append(table.list_neighbor_ids(0, len(rows))[0], rows["model"]["own_upload_id"])
+        input_ids = np.setdiff1d(input_ids[input_ids > 0], rows["upload"]["upload_id"])
+        is_unreadable = np.zeros(len(input_ids), bool)
+        for piece in history.store.list_damaged_pieces():
+            if piece.table is UPLOADS and piece.info.federation_id == federation.federation_id:
+                is_unreadable |= (piece.first_key <= input_ids) & (input_ids <= piece.last_key)
+        uploads = await asyncio.to_thread(
+            history.find_uploads, input_ids[~is_unreadable].tolist(), federation.name
+        )
+        own_ids = [
+            each.upload_id
+            for each in (*uploads, client.upload)
+            if each and each.client_id == client.client_id
+        ]
+        return [*input_ids[is_unreadable].tolist(), *own_ids]
 
     def list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation
