@@ -62,11 +62,14 @@ groups:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 60 days."
 
       - alert: FedkinNodeDown
-        expr: up{job=~"fedkin.*"} == 0 or fedkin_node_ready == 0
+        # A pod without an address has no target, so only its peers can report it.
+        expr: |
+          up{job=~"fedkin.*"} == 0 or fedkin_node_ready == 0
+            or on (job, cluster) max by (job, cluster) (fedkin_ready_nodes) < max by (job, cluster) (fedkin_nodes)
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is down or not ready."
+          summary: "{{ or $labels.instance `A node` }} is down or not ready."
 
       - alert: FedkinCannotLoseZone
         expr: max by (job, cluster) (fedkin_can_lose_any_zone) == 0 and max by (job, cluster) (fedkin_zones) > 0

@@ -10,6 +10,11 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
+| A snapshot does not drop an abandoned history from `legacy.sqlite`, whose rows are converted later | Read |
+| With retentions of seconds, a piece with pinned receipts is rewritten so often that a slow copy of the history starts again forever | Read |
+| In a resize's new log, the prerequisite of etcd 3.6 is compared with no version, so 3.5.16 and 3.6 can found it together (`check_version`) | Read |
+| With a stale NFS mount of the archive, systemd can fail before the node runs (`ReadWritePaths`) | Read |
+| No alert fires if all pods of one cluster lose their addresses beside a healthy cluster | Seen |
 
 ## Rollback and erasure
 

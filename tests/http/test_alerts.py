@@ -28,6 +28,10 @@ FAILURES = [
         "FedkinCannotAbsorbFailure",
         {"fedkin_tolerable_failures{": ("1+0", "0+0"), "fedkin_nodes{": ("3+0", "3+0")},
     ),
+    (
+        "FedkinNodeDown",
+        {"up{": ("1+0", "1+0"), "fedkin_ready_nodes{": ("5+0", "4+0"), "fedkin_nodes{": ("5+0", "5+0")},
+    ),
     ("FedkinCannotLoseZone", {"fedkin_can_lose_any_zone{": ("1+0", "0+0"), "fedkin_zones{": ("3+0", "3+0")}),
     ("FedkinCannotLoseZone", {"fedkin_can_lose_any_zone{": ("0+0", "0+0"), "fedkin_zones{": ("0+0", "3+0")}),
     ("FedkinZonesFarApart", {'fedkin_zone_round_trip_seconds{peer_zone="a",': ("0.07+0", "0.2+0")}),

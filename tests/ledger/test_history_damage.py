@@ -4,14 +4,20 @@ import asyncio
 import contextlib
 import sys
 import threading
+from unittest.mock import Mock
 
 from fedkin.client.transfer import move_federation
+from fedkin.cluster.snapshots import ReadSnapshot, SnapshotExchange
 from fedkin.ledger import lookups
+from fedkin.ledger.history import maintenance, transfer
+from fedkin.ledger.history.piece import DamagedPieceError
+from fedkin.ledger.history.store import View
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_parameters
-from tests.ledger.stored_history import SEAL_EVERY_ROW, count_models, flip_bit
+from tests.ledger.stored_history import SEAL_EVERY_ROW, count_models, count_uploads, flip_bit, run_maintenance
 from tests.ledger.test_database_damage import create_replica
+from tests.ledger.test_replica import open_replica
 from tests.server.test_side_failures import sync_model
 
 
@@ -99,3 +105,49 @@ def test_single_node_answers_expired_for_a_deleted_history_file_only_after_the_r
         client.send("GET", "/models/1/lineage").assert_error(503, "unavailable")
         cluster.admin.update_settings("f", {"upload_retention_s": 1, "history_retention_s": 1})
         wait_until(lambda: read_status("/models/1/lineage") == 410, "the lineage expires", 120)
+
+
+async def test_rows_of_an_uncommitted_checkpoint_are_purged_from_an_idle_journal(tmp_path):
+    (await create_replica(path := tmp_path / "ledger", 3)).database.close()
+    with next(tmp_path.glob("ledger-history/*.journal")).open("ab") as file:
+        file.write(b"uncommitted rows")
+    replica = open_replica(path)
+    assert not replica.database.history_maintenance.is_purged()
+    run_maintenance(replica)
+    assert replica.database.history_maintenance.is_purged() and count_models(path) == count_uploads(path) > 0
+    assert not any(b"uncommitted rows" in each.read_bytes() for each in tmp_path.glob("ledger-history/*"))
+
+
+async def test_piece_that_is_removed_while_its_damage_is_reported_needs_no_repair(tmp_path, monkeypatch):
+    monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", 1)
+    run_maintenance(replica := await create_replica(tmp_path / "ledger", 3))
+    store, list_pieces = replica.database.history.store, View.list_pieces
+    piece = store.view.list_pieces()[0]
+
+    def list_and_remove(view):
+        monkeypatch.setattr(View, "list_pieces", list_pieces)
+        with store.open_change() as change:
+            change.removed.append(piece)
+        return list_pieces(view)
+
+    monkeypatch.setattr(View, "list_pieces", list_and_remove)
+    store.report_damage(DamagedPieceError(piece.path, "it is missing"))
+    assert not replica.lacks_history
+
+
+async def test_both_machines_of_a_node_read_their_exports(tmp_path):
+    exchange = SnapshotExchange(Mock(), await create_replica(tmp_path / "ledger", 1), tmp_path / "snapshots")
+    infos = [await exchange.create_export(1, lambda path: path.write_bytes(b"rows")) for _ in range(3)]
+    assert len(list((tmp_path / "snapshots").iterdir())) == 2
+    for info in infos[1:]:
+        assert await exchange._read_snapshot(ReadSnapshot(1, info.snapshot_id, 0), []) == (True, [b"rows"])
+
+
+async def test_snapshot_splits_the_retained_receipts_into_pieces_of_bounded_size(tmp_path, monkeypatch):
+    monkeypatch.setattr(transfer, "MAX_ROW_COUNT", 2)
+    monkeypatch.setattr(transfer, "MAX_PIECE_ROWS", 4)
+    (sender := await create_replica(tmp_path / "sender", 10)).database.export_snapshot(tmp_path / "snapshot")
+    await (receiver := open_replica(tmp_path / "receiver")).install_snapshot(tmp_path / "snapshot")
+    assert max(each.info.row_count for each in receiver.database.history.store.view.list_pieces()) == 4
+    upload_ids = range(1, sender.state.cluster.last_upload_id + 1)
+    assert receiver.find_uploads(upload_ids) == sender.find_uploads(upload_ids)

@@ -14,8 +14,9 @@ from fedkin.cluster.network.peers import PeerStatus
 from fedkin.ledger.placement.configuration import Configuration
 from fedkin.ledger.placement.grid import assign_slices_by_index, create_node_mask, get_grid
 from fedkin.protocol.errors import UploadRefusedError
+from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.holder.codec import FragmentCodec
-from fedkin.server.holder.frames import ITEM_DTYPE
+from fedkin.server.holder.frames import ITEM_DTYPE, MAX_FRAME_BYTES
 from fedkin.server.holder.symbols import (
     SymbolSet,
     create_packed_fragments,
@@ -260,3 +261,7 @@ def test_batch_of_different_sizes_and_sources_converts_like_single_payloads(sour
 def test_standard_parity_on_every_node_survives_any_minority(node_count):
     grid = get_grid(node_count)
     assert grid.is_durable(2**node_count - 1, grid.standard_parity_count)
+
+
+def test_frame_has_room_for_a_read_and_an_upload_of_the_largest_model():
+    assert 2 * FragmentCodec(get_grid(3), MAX_PAYLOAD_BYTES).slice_size <= MAX_FRAME_BYTES

@@ -165,3 +165,25 @@ def test_directories_that_are_symbolic_links_are_emptied(tmp_path):
             lambda: not any(list(each.iterdir()) for each in disks.values()), "the disks are empty", TIMEOUT_S
         )
         fleet.sync_all()
+
+
+def test_resize_names_its_remedy_after_most_new_nodes_have_lost_their_disks(tmp_path):
+    with LocalCluster(1, directory=tmp_path, node_command=LAUNCHER) as cluster:
+        with hold_step(cluster, "joining") as wait_for_step:
+            cluster.begin_resize(3)
+            wait_for_step()
+            for index in (1, 2):
+                cluster.wipe_node(index)
+        for index in (1, 2):
+            cluster.start_node(index, wait=False)
+        wait_until(
+            lambda: all(
+                "--cancel" in each.error for each in cluster.admin.get_resize_status().target_nodes[1:]
+            ),
+            "the status has the remedy",
+            TIMEOUT_S,
+        )
+        cluster.admin.cancel_resize(1)
+        cluster.finish_resize()
+        cluster.resize(3)
+        Fleet(cluster).sync_all()

@@ -5,6 +5,7 @@ import secrets
 import shutil
 import sqlite3
 import threading
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -70,9 +71,9 @@ class SnapshotExchange:
         self._peers = peers
         self._replica = replica
         self._directory = directory
-        self._exports: dict[int, Path] = {}
-        self._deletion_timers: dict[int, asyncio.TimerHandle] = {}
-        # A snapshot widens the history gap, and a sender keeps only one export for each node.
+        self._exports: dict[int, dict[Path, asyncio.TimerHandle | None]] = defaultdict(dict)
+        """By requesting node, the newest last, with the timers of their deletion."""
+        # A snapshot widens the history gap, and a sender keeps only one export for each machine.
         self.transfer_lock = asyncio.Lock()
         shutil.rmtree(directory, ignore_errors=True)
         peers.register(CreateSnapshot, self._create_snapshot)
@@ -142,11 +143,14 @@ class SnapshotExchange:
         return await self.create_export(request.node_index, self._replica.database.export_snapshot), ()
 
     async def create_export(self, node_index: int, write_file: Callable[[Path], None]) -> SnapshotInfo:
-        """At most one export is kept for each requesting node."""
+        """Two exports are kept for each requesting node, which has two machines during its replacement."""
         if not self._can_export():
             raise PeerError("this node's ledger has not been compared with its peers', or differs")
-        previous_path = self._exports.get(node_index)
-        path = self._exports[node_index] = self._directory / secrets.token_hex(8)
+        exports, path = self._exports[node_index], self._directory / secrets.token_hex(8)
+        previous_path = next(iter(exports)) if len(exports) >= 2 else None
+        if previous_path:
+            del exports[previous_path]
+        exports[path] = None
         await self._run_on_disk(lambda: self._directory.mkdir(exist_ok=True))
         if previous_path:
             await self._run_on_disk(lambda: previous_path.unlink(missing_ok=True))
@@ -188,20 +192,23 @@ class SnapshotExchange:
         call.result()
 
     async def _read_snapshot(self, request: ReadSnapshot, buffers: list[Bytes]) -> tuple[bool, list[bytes]]:
-        path = self._exports.get(request.node_index)
-        if path is None or path.name != request.snapshot_id:
+        paths = self._exports.get(request.node_index, ())
+        if not (path := next((each for each in paths if each.name == request.snapshot_id), None)):
             raise PeerError(f"snapshot {request.snapshot_id} does not exist")
         self._schedule_deletion(request.node_index, path)
-        return True, [await asyncio.to_thread(_read_chunk, path, request.offset)]
+        chunk = await asyncio.to_thread(_read_chunk, path, request.offset)
+        if len(chunk) < CHUNK_BYTES:  # A finished export must not displace the other machine's.
+            self._exports[request.node_index].pop(path, None)
+        return True, [chunk]
 
     def _schedule_deletion(self, node_index: int, path: Path) -> None:
         """Delete an export that its requester stops reading."""
-        if timer := self._deletion_timers.get(node_index):
+        exports, loop = self._exports[node_index], asyncio.get_running_loop()
+        if timer := exports.get(path):
             timer.cancel()
-        loop = asyncio.get_running_loop()
-        self._deletion_timers[node_index] = loop.call_later(
-            EXPORT_IDLE_TIMEOUT_S, loop.run_in_executor, None, lambda: path.unlink(missing_ok=True)
-        )
+        timer = loop.call_later(EXPORT_IDLE_TIMEOUT_S, loop.run_in_executor, None, _delete_if_possible, path)
+        if path in exports:
+            exports[path] = timer
 
 
 async def _delete_file(path: Path) -> None:

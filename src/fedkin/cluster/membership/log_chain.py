@@ -39,6 +39,10 @@ from fedkin.protocol.errors import ConfigurationError
 _MAX_SEAL_DELAY_S = 1.0
 """A node that applies no entry for this long, while a peer is in a later generation, takes a snapshot."""
 _RESTART_DELAY_S = 2.0
+_LOST_MEMBER_ERROR = (
+    "it has lost its member of the next log, and waits for a quorum of the others. If most have lost theirs, "
+    "run 'fedkin cluster resize --cancel', and repeat the resize"
+)
 
 _logger = structlog.get_logger()
 
@@ -355,11 +359,15 @@ class LogChain:
             self.memberships.pop(generation, None)  # It has read its state before the bootstrap.
         if generation not in self.memberships:
             self.memberships[generation] = await asyncio.to_thread(Membership, config, self._peers)
-        membership, self.target_error = self.memberships[generation], ""
+        membership = self.memberships[generation]
+        is_lost = membership.is_rejoining and self._is_pending_target(configuration)
+        self.target_error = _LOST_MEMBER_ERROR if is_lost else ""
         resources.push_async_callback(membership.close)
         is_log_unused = membership.was_copied and await self._confirm_pending_target(configuration)
         self._logs[generation] = await membership.join(is_log_unused=is_log_unused)
         resources.callback(self._logs.pop, generation)
+        if is_lost:
+            self.target_error = ""
         await membership.run()
 
     async def _confirm_pending_target(self, configuration: Configuration) -> bool:

@@ -63,6 +63,10 @@ class Membership:
         return self._state_file.state.phase == "member"
 
     @property
+    def is_rejoining(self) -> bool:
+        return self._state_file.state.phase == "replace"
+
+    @property
     def was_copied(self) -> bool:
         return self._witness.was_copied
 

@@ -44,7 +44,6 @@ class HistoryMaintenance:
         self.journal_fraction = 1.0
         """Of the journal's limit, at which it is sealed. Nodes differ in it, so they seal in turn."""
         self._store = store
-        self._needs_new_journal = False
         self._journal_checked_at_s = time.monotonic()
         self._purged_erasures: dict[str, Mapping[bytes, Erasure]] = {}
         """By the name of a piece, the erasures of which it has no row."""
@@ -60,7 +59,7 @@ class HistoryMaintenance:
         )
 
     def request_new_journal(self) -> None:
-        self._needs_new_journal = True
+        self._store.needs_new_journal = True
 
     def run_step(
         self, *, has_space: bool = True, has_all_models: bool = True, pause: Callable[[], None] = lambda: None
@@ -97,6 +96,7 @@ class HistoryMaintenance:
             view = change.view
             return not (
                 self._store.has_unlisted_files
+                or self._store.needs_new_journal
                 or view.earlier_history
                 or any(federation_id not in view.policies for federation_id, _ in view.pieces)
                 or self._has_deleted_journal_rows(view)
@@ -152,7 +152,9 @@ class HistoryMaintenance:
         max_row_count = self.journal_fraction * _get_journal_limit(view)
         row_count = sum(chunk.row_count for chunk in view.chunks)
         must_rewrite = (
-            row_count >= max_row_count or self._needs_new_journal or self._has_deleted_journal_rows(view)
+            row_count >= max_row_count
+            or self._store.needs_new_journal
+            or self._has_deleted_journal_rows(view)
         )
         interval_s = max(_MIN_JOURNAL_EXPIRY_INTERVAL_S, row_count / _CHECKED_JOURNAL_ROWS_PER_S)
         if not must_rewrite and time.monotonic() - self._journal_checked_at_s < interval_s:
@@ -180,7 +182,7 @@ class HistoryMaintenance:
                     remaining[table.name] += batches
         chunk = Chunk(*(concatenate_batches(table, remaining[table.name]) for table in groups))
         if must_rewrite or chunk.row_count < row_count:
-            change.chunk, self._needs_new_journal = chunk, False
+            change.chunk, self._store.needs_new_journal = chunk, False
         return change.chunk is not None
 
     def _list_unpurged_pieces(self, view: View) -> list[Piece]:

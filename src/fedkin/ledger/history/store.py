@@ -130,6 +130,8 @@ class HistoryStore:
         self.view = View()
         self.damaged_names: set[str] = set()
         self.has_unlisted_files = True
+        self.needs_new_journal = False
+        """Whether the journal is damaged, or ends with the rows of an interrupted checkpoint."""
         self.is_loaded = False
         """Whether `view` has the policies of the synced state."""
         self._write_lock = write_lock
@@ -147,6 +149,8 @@ class HistoryStore:
         pieces = _edit_pieces({}, [Piece(self.directory / info.name, info) for info in infos], [])
         self.view = View(pieces=pieces, chunks=chunks, manifest=manifest, earlier_history=earlier_history)
         self.damaged_names = {each.name for each in infos if not each.row_count}
+        if name := manifest.journal.name:
+            self.needs_new_journal = (self.directory / name).stat().st_size > manifest.journal.size_bytes
 
     def load_policies(self, update: HistoryUpdate, *, has_gap: bool) -> None:
         """`update` describes the whole state, and has no rows. Raises `ValueError`."""
@@ -211,9 +215,12 @@ class HistoryStore:
 
     def report_damage(self, error: DamagedPieceError) -> bool:
         """Return whether the file is a current piece."""
-        is_current = any(each.info.name == error.path.name for each in self.view.list_pieces())
-        if is_current and error.path.name not in self.damaged_names:
-            self.damaged_names.add(error.path.name)
+        # It is added first, since a concurrent change discards the name only after its new view.
+        name, is_new = error.path.name, error.path.name not in self.damaged_names
+        self.damaged_names.add(name)
+        if not (is_current := any(each.info.name == name for each in self.view.list_pieces())):
+            self.damaged_names.discard(name)
+        elif is_new:
             _logger.error("history_damaged", cause=str(error))
         return is_current
 

@@ -76,7 +76,9 @@ def import_retained_uploads(
         change.has_gap, change.position = True, position
         batches = (decode_block(UPLOADS.dtype, each) for each in blocks)
         for _, group in itertools.groupby(batches, lambda batch: int(batch.rows["federation_id"][0])):
-            change.add_piece(UPLOADS, group)
+            for first in group:  # A piece's offsets have 32 bits.
+                others = itertools.islice(group, MAX_PIECE_ROWS // MAX_ROW_COUNT - 1)  # noqa: B031
+                change.add_piece(UPLOADS, itertools.chain([first], others))
         change.added = [Piece(each.path, replace(each.info, is_provisional=True)) for each in change.added]
         for piece in change.view.list_pieces():
             if piece.last_key > (last_key := kept.get_range(piece.table)[1]):

@@ -22,7 +22,8 @@ from fedkin.storage.key_table import KEY_DTYPE
 
 MAX_ROUND_ROWS = 128
 MAX_ITEM_COUNT = 2 * MAX_ROUND_ROWS
-MAX_FRAME_BYTES = 2 * MAX_PAYLOAD_BYTES
+MAX_FRAME_BYTES = 2 * (MAX_PAYLOAD_BYTES + 2**16)
+"""A round can have a read and an upload of the largest model, each with its padding."""
 UPLOAD_DTYPE = np.dtype([("key", KEY_DTYPE), ("upload_id", "<i8"), ("client_index", "<i8")])
 """The key is the attempt id. The upload id is 0 until the commit."""
 Uploads: TypeAlias = NDArray[np.void]
