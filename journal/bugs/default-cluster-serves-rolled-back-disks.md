@@ -17,3 +17,5 @@ a node must be able to return to it.
 **Cost.** Every script that calls `cluster init` without an archive needs the option. With `--no-archive` the rollback still goes unnoticed until `cluster
 status` compares the saved states. Holding every start of all nodes for an operator's command would close that, but turns each power loss into an outage, and
 was not built.
+
+The cases that remain open are in [a list of their own](undecidable-restores.md).

@@ -25,3 +25,5 @@ Only a value that the sender chooses can separate the runs, and the precondition
 **Tests.** `tests/transfer/test_plain_http_changes.py`. `test_delayed_copy_of_a_plain_http_change_of_settings_is_refused` is expected to fail.
 
 **Release 0.5.0.** A request without preconditions that shortens a retention now gets 428, and that test passes. See [the control archive](../control-archive.md).
+
+The cases that remain open are in [a list of their own](undecidable-restores.md).

@@ -23,3 +23,5 @@ way to rehearse.
 
 **Cost.** Recovery scripts need `--take-over`, also after a rollback of disks. A clone at the same addresses that starts before its original still counts as the
 real cluster, since it never needs `resume`.
+
+The cases that remain open are in [a list of their own](undecidable-restores.md).

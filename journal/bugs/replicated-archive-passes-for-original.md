@@ -16,3 +16,5 @@ nodes may mount one at different paths.
 earlier. It still passes.
 
 **Cost.** Another URL for the same bucket asks needlessly.
+
+The cases that remain open are in [a list of their own](undecidable-restores.md).

@@ -16,3 +16,5 @@ But an upload key repeats an older one: an independent tester (a model) retried 
 It remains [a limit](../cluster-limits.md) for a client that reads only `highest_sequence`.
 
 **Tests.** `test_status_keeps_a_floor_above_the_lost_sequences_after_an_old_retry` and `test_library_without_state_reuses_no_lost_sequence_after_an_old_retry`.
+
+The cases that remain open are in [a list of their own](undecidable-restores.md).

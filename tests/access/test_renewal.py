@@ -300,6 +300,30 @@ def test_restore_of_a_backup_from_before_the_renewals(tmp_path, has_archive, ear
         assert store.send(old_token, path="/token").status == 401
 
 
+def test_restore_of_a_file_revives_no_token_whose_renewal_only_the_continuous_backup_has(tmp_path):
+    with LocalCluster(1, archive=tmp_path / "archive", node_settings=SETTINGS) as lost:
+        store = Store(lost, tmp_path, "chain", lifetime_s=1)
+        transfer.back_up_federation(lost.admin, "chain", tmp_path / "backup")
+        tokens = [store.credentials.token]
+
+        def renew_token():
+            status = store.send(tokens[-1], path="/token").json
+            token = generate_renewed_token(status.get("time_ms", 0))
+            if (
+                status.get("is_renewal_due")
+                and store.send(tokens[-1], "PUT", "/token", {"token": token}).status < 300
+            ):
+                tokens.append(token)
+            return len(tokens) > ARCHIVE_BURST_COUNT + 4
+
+        wait_until(renew_token, "the chain defers renewals", timeout_s=120)
+        wait_for_backup(lost)
+    with clusters.restore_backup(tmp_path / "backup", tmp_path / "archive") as restored:
+        resume_federation(restored, "chain", "--take-over")
+        store.use_cluster(restored)
+        assert [each for each in tokens if store.send(each, path="/token").status != 401] == tokens[-1:]
+
+
 def test_continuous_backup_and_a_move_keep_the_renewed_token(tmp_path):
     with LocalCluster(1, archive=tmp_path / "archive", node_settings=SETTINGS) as lost:
         store = Store(lost, tmp_path, "chain")

@@ -60,3 +60,11 @@ def test_move_waits_for_the_stale_reads_of_the_source(first, second, name):
     ) as source:
         transfer.move_federation(source, second.admin, name, second.endpoints, None)
     assert phases == ["moved"]
+
+
+def test_erasure_names_the_source_that_keeps_a_copy(first, second, name):
+    create_history(first, name)
+    erasure = "client", "erase", name
+    assert "federation delete" not in run_command(first, *erasure, "a", "--confirm", "a")
+    run_command(first, "federation", "move", name, "--to", second.admin_path)
+    assert first.endpoints[0] in run_command(second, *erasure, "b", "--confirm", "b")

@@ -81,7 +81,7 @@ def test_extension_by_http_is_complete_only_once_it_is_archived():
         assert admin.send("PUT", "/parameters", body).status == 200
 
 
-def test_archive_without_the_history_of_the_backup_still_names_its_extensions(tmp_path):
+def test_archive_without_the_history_of_the_backup_still_counts_for_extensions_and_settings(tmp_path):
     """The backup is from before the move into the archive, and from before a restore there."""
     with LocalCluster(1, archive=None) as source, LocalCluster(1) as destination:
         create_federation(source)
@@ -92,6 +92,7 @@ def test_archive_without_the_history_of_the_backup_still_names_its_extensions(tm
         destination.admin.extend_federation(
             "chain", create_parameters(size=4) | {"added": np.zeros(2, np.float32)}
         )
+        destination.admin.update_settings("chain", {"neighbor_count": 7})
         destination.admin.delete_federation("chain", confirm="chain")
         transfer.restore_federation(destination.admin, tmp_path / "backup")
         assert (
@@ -100,6 +101,10 @@ def test_archive_without_the_history_of_the_backup_still_names_its_extensions(tm
         )
         output = run_command(destination, *RESUME, "--undelete", "--trust-credentials", exit_code=1)
         assert "it lacks 1 extensions" in output
+        run_command(
+            destination, *RESUME, "--undelete", "--trust-credentials", "--take-over", "--accept-missing"
+        )
+        assert get_phase(destination)["settings"]["neighbor_count"] == 7
 
 
 def test_setting_that_the_resumption_would_override_is_refused_over_http(tmp_path):
@@ -128,8 +133,10 @@ def test_own_outdated_chain_does_not_hide_the_owner_of_a_backup(tmp_path):
             transfer.restore_federation(target.admin, tmp_path / "backup", replaces=True)
             if target is second:
                 run_command(second, *RESUME, "--take-over", "--trust-credentials")
+                second.admin.update_settings("chain", {"neighbor_count": 7})
         resumption = *RESUME, "--trust-credentials", "--keep-training"
         assert "still serves it" in run_command(first, *resumption, "--take-over", exit_code=1)
         kill_nodes(second)
         assert "--take-over" in run_command(first, *resumption, exit_code=1)
         run_command(first, *resumption, "--take-over")
+        assert get_phase(first)["settings"]["neighbor_count"] == 7

@@ -392,3 +392,12 @@ def test_enrollment_before_an_earlier_resumption_blocks_no_replacement(copy, fir
     cluster = second if copy == "restored" else first
     transfer.restore_federation(cluster.admin, path, replaces=True)
     assert cluster.admin.find_client(name, "new").token_hash
+
+
+def test_token_that_is_enrolled_during_a_suspension_has_its_lifetime(first, name, path):
+    first.admin.update_settings(name, {"token_lifetime_s": DAY_S})
+    suspend_federation(first, name)
+    (credentials,) = first.admin.enroll_clients(name, ["new"])
+    resume_federation(first, name)
+    client = RawClient(first, credentials.token, f"/v1/federations/{name}/clients/new")
+    assert client.send("GET", "/model").status == 200

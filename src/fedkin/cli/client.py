@@ -259,6 +259,11 @@ def erase_client(admin: AdminClient, federation: str, client_id: str, confirm: s
     rebuilt_ids = admin.erase_client(federation, client_id, confirm=confirm)
     click.echo(f"Erased {client_id}, and rebuilt the models of {describe_client_ids(rebuilt_ids)}")
     click.echo("Each node logs purge_finished once its files no longer hold the bytes. Backups still do.")
+    if endpoints := admin.get_phase(federation).source_endpoints:
+        click.echo(
+            f"So does the cluster at {', '.join(endpoints)}, from which {federation} was moved here, "
+            f"unless you have run 'fedkin federation delete {federation}' there. Its redirect stays."
+        )
 
 
 @command.command("list")

@@ -158,6 +158,7 @@ class FederationRecord(_Record, frozen=True):
     """If set, the earlier shapes of an imported federation follow them."""
     is_replacement: bool = False
     """Whether its entry deletes a federation of that name. An import that starts again keeps its value."""
+    source_endpoints: list[str] = []
 
 
 class ExtensionRecord(_Record, frozen=True):

@@ -197,6 +197,8 @@ class Lifecycle(msgspec.Struct, array_like=True):
     rollback_log: list[LoggedRollback] = []
     is_replacement: bool = False
     """Whether its import replaced a federation. No rule may read it, since release 0.5.0 drops it."""
+    source_endpoints: list[str] = []
+    """See `PhaseStatus`. No rule may read it either."""
 
     @property
     def pending_rollback(self) -> RollbackJob | None:

@@ -125,6 +125,8 @@ class ExportDefinition(Struct, frozen=True):
     branches: list[Branch] = []
     base: ExportBase | None = None
     earlier_shapes: list[Shape] = []
+    source_endpoints: Annotated[list[Annotated[str, Meta(max_length=2048)]], Meta(max_length=64)] = []
+    """Only a move sets them."""
 
 
 class ExportCursor(Struct, frozen=True):
@@ -296,6 +298,8 @@ class PhaseStatus(Struct, frozen=True):
     extension_count: int = 0
     rollback_log: RollbackLog = []
     extensions: list[Extension] = []
+    source_endpoints: list[str] = []
+    """Of the cluster from which it was moved here, which keeps a copy until that is deleted."""
 
     @property
     def has_served(self) -> bool:

@@ -151,7 +151,8 @@ def _start_copy(
     source: AdminClient, destination: AdminClient, name: str, on_progress: ProgressCallback
 ) -> tuple[ExportStream, ImportStream]:
     export = ExportStream(source, name, on_progress)
-    importer = ImportStream(destination, export.definition)
+    definition = msgspec.structs.replace(export.definition, source_endpoints=source.endpoints)
+    importer = ImportStream(destination, definition)
     export.cursor, export.splitter.last_upload_id = importer.status.cursor, importer.status.last_upload_id
     return export, importer
 

@@ -69,6 +69,7 @@ def apply_creation(
         federation = imports.start_import(state, changes, federation, record.source_id)
         federation.lifecycle.is_name_reused = is_name_reused
         federation.lifecycle.is_replacement = record.is_replacement
+        federation.lifecycle.source_endpoints = record.source_endpoints
     federation.lifecycle.origin_id, federation.lifecycle.history_start_ms = record.origin_id, record.time_ms
     federation.lifecycle.branches = record.branches
     state.add_federation(federation)

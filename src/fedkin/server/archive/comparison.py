@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.archive import ControlRecord, TakeOverPlan
 from fedkin.protocol.extensions import count_missing_extensions
+from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.take_over import list_changed_settings
 from fedkin.protocol.transfer import (
     ExportSummary,
@@ -48,6 +49,7 @@ async def compare_with_chain(
                 chain_state="incomplete",
                 cause=cause,
                 lacks_history=True,
+                later_settings=await _find_later_settings(objects, head, imported.summary),
                 unconfirmed_erasure_ids=plan.erased_ids,
             )
         is_later = head.history_id != history_id or head.round_id >= imported.summary.round_id
@@ -73,6 +75,17 @@ async def _has_history(
         if is_successor or record.history_id == history_id or is_own:
             return True
     return False
+
+
+async def _find_later_settings(
+    objects: ArchiveObjects, head: ControlRecord, summary: ExportSummary
+) -> FederationSettings:
+    """Without a common history, only the clocks tell which of the chain's changes followed the backup."""
+    async for record in objects.iterate_records(head.federation, head.origin_id):
+        if record.time_ms < 1000 * summary.time_s:
+            names = list_changed_settings(record.settings, head.settings)
+            return replace(summary.settings, **{name: getattr(head.settings, name) for name in names})
+    return head.settings
 
 
 async def _list_unarchived_settings(

@@ -34,7 +34,7 @@ from fedkin.server.node import Node
 from fedkin.server.operations.extensions import extend_federation
 from fedkin.server.operations.finalization import finalize_upgrade
 from fedkin.server.operations.preconditions import Precondition
-from fedkin.server.state.phases import get_time_ms
+from fedkin.server.state.phases import check_logged_time
 from fedkin.server.state.visibility import filter_cluster_status
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
 from fedkin.server.transfer.take_over import TakeOverService
@@ -44,8 +44,6 @@ MAX_SETTINGS_BYTES = 64 * 2**10
 MAX_CREDENTIALS_BYTES = 384 * MAX_CREDENTIAL_COUNT
 MAX_REPORT_COUNT = 1000
 MAX_SHARD_COUNT = 256
-_MAX_CLOCK_ERROR_MS = 1000 * 365 * 24 * 3600 * 1000
-"""Each later change gets a later time, so a logged one must leave room below `MAX_COUNTER`."""
 
 _logger = structlog.get_logger()
 
@@ -251,12 +249,9 @@ class AdminRoutes:
         """
         name = request.get_name("federation")
         changes = decode_json("body", await request.receive_body(None, MAX_CREDENTIALS_BYTES), LoggedChanges)
-        max_time_ms = get_time_ms() + _MAX_CLOCK_ERROR_MS
         for client_id, state in changes.states.items():
-            if (time_ms := max(state.time_ms, state.erased_time_ms, state.partition_time_ms)) > max_time_ms:
-                raise InvalidRequestError(
-                    f"the time {time_ms} of client {client_id!r} is above {max_time_ms}"
-                )
+            time_ms = max(state.time_ms, state.erased_time_ms, state.partition_time_ms)
+            check_logged_time(f"client {client_id!r}", time_ms)
         dependent_ids = await self._node.credentials.repeat_changes(
             name, changes.states, get_precondition(request)
         )

@@ -30,7 +30,7 @@ from fedkin.protocol.messages import ErrorBody
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.pacing import RETRY_DELAY_HEADER
 from fedkin.protocol.renewal import RENEWAL_HEADER
-from fedkin.server.backup.later_uploads import find_later_upload
+from fedkin.server.backup import later_changes
 from fedkin.server.http.admin_routes import AdminRoutes
 from fedkin.server.http.admission import Admission, QueueFullError
 from fedkin.server.http.archive_routes import ArchiveRoutes
@@ -103,7 +103,7 @@ class Application:
         self._guard = Guard(node)
         monitoring_routes = MonitoringRoutes(node, self.admission, lambda: self._router)
         self._monitoring_router = Router([monitoring_routes])
-        take_over = TakeOverService(node, find_later_upload)
+        take_over = TakeOverService(node, later_changes)
         self._router = Router(
             [
                 self._client_routes,

@@ -81,6 +81,7 @@ class AdminService:
         deletions: Sequence[DeletionRecord] = (),
         branches: Sequence[Branch] = (),
         earlier_shapes: Sequence[Shape] = (),
+        source_endpoints: Sequence[str] = (),
     ) -> None:
         """`deletions` share the creation's entry, so that no client finds the name deleted in between."""
         context = self._context
@@ -104,6 +105,7 @@ class AdminService:
             len(tensor_list),
             len(shape_list),
             bool(deletions and old and (old.lifecycle.phase != "importing" or old.lifecycle.is_replacement)),
+            list(source_endpoints),
         )
         deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])

@@ -31,11 +31,10 @@ from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.replacement import scopes
 from fedkin.server.replacement.rollbacks import RollbackService
 from fedkin.server.state.context import NodeContext
-from fedkin.server.state.phases import get_history_id, get_time_ms
+from fedkin.server.state.phases import check_logged_time, get_history_id
 
 _COMPLETION_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.1
-_MAX_CLOCK_LEAD_MS = 100 * 365 * 86_400_000
 
 
 class RollbackRepeater:
@@ -325,5 +324,4 @@ def _check_log(federation: Federation, log: list[LoggedRollback]) -> None:
     for rollback in log:
         if (size_bytes := len(rollback.compressed_mask)) > max_bytes:
             raise InvalidRequestError(f"a compressed_mask has {size_bytes:,} bytes, above {max_bytes:,}")
-        if rollback.time_ms > get_time_ms() + _MAX_CLOCK_LEAD_MS:
-            raise InvalidRequestError(f"the time_ms {rollback.time_ms} of a rollback is far in the future")
+        check_logged_time("a rollback", rollback.time_ms)

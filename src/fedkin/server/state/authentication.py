@@ -159,7 +159,7 @@ def _find_caller(
     is_renewal_due = False
     if lifetime_s := runtime.federation.settings.token_lifetime_s:
         time_ms = get_token_time_ms(token)
-        age_s = (get_time_ms() - (client.credential_time_ms if time_ms is None else time_ms)) / 1000
+        age_s = (get_time_ms() - (_get_issue_time_ms(client) if time_ms is None else time_ms)) / 1000
         max_age_s = lifetime_s + MAX_RENEWAL_DELAY_S
         if age_s >= max_age_s and _get_inactivity_s(runtime.federation, client) >= max_age_s:
             raise AuthenticationError(
@@ -173,6 +173,12 @@ def _find_caller(
             )
         is_renewal_due = time_ms is None or age_s >= lifetime_s / 2
     return _create_caller(runtime, client_id, client.credential_generation, client.token_hash, is_renewal_due)
+
+
+def _get_issue_time_ms(client: Client) -> int:
+    """An enrollment during a suspension has no time, so it counts from the resumption's floor."""
+    mark = client.restore_mark
+    return client.credential_time_ms or (mark.sequence_floor if mark and mark.is_enrolled_later else 0)
 
 
 def _get_inactivity_s(federation: Federation, client: Client) -> float:

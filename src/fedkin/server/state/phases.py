@@ -6,16 +6,30 @@ import time
 
 from fedkin.cluster.config import NodeConfig
 from fedkin.ledger.state import Federation, LedgerState
-from fedkin.protocol.errors import FederationMovedError, OverloadedError, UploadRefusedError
+from fedkin.protocol.errors import (
+    FederationMovedError,
+    InvalidRequestError,
+    OverloadedError,
+    UploadRefusedError,
+)
 from fedkin.protocol.extensions import list_extensions
 from fedkin.protocol.messages import ArchiveState
 from fedkin.protocol.transfer import PhaseStatus
 
+_MAX_CLOCK_LEAD_MS = 100 * 365 * 86_400_000
 _REHEARSAL_ORIGIN_PATTERN = re.compile(r"rehearsal([0-9a-f]{16})[0-9a-f]{32}")
 
 
 def get_time_ms() -> int:
     return time.time_ns() // 1_000_000
+
+
+def check_logged_time(subject: str, time_ms: int) -> None:
+    """Each later change gets a later time, so a logged one must leave room below `MAX_COUNTER`."""
+    if time_ms > (max_time_ms := get_time_ms() + _MAX_CLOCK_LEAD_MS):
+        raise InvalidRequestError(
+            f"the time {time_ms} of {subject} is far in the future, above {max_time_ms}"
+        )
 
 
 def compute_counter_floor() -> int:
@@ -140,4 +154,5 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         extension_count=len(federation.definition.earlier_shapes),
         rollback_log=lifecycle.rollback_log,
         extensions=list_extensions(federation.definition.list_shapes()),
+        source_endpoints=lifecycle.source_endpoints,
     )

@@ -85,6 +85,7 @@ class Importer:
                 deletions,
                 definition.branches,
                 definition.earlier_shapes,
+                definition.source_endpoints,
             )
         federation = self._context.registry.get_runtime(name).federation
         if (progress := self._get_progress(name, federation.lifecycle.history_key)).source_id != source_id:

@@ -2,8 +2,8 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable, Mapping, Set
-from typing import NamedTuple, TypeAlias
+from collections.abc import Mapping, Set
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ from fedkin.protocol.archive import (
 from fedkin.protocol.errors import ConfigurationError, ConflictError, PermissionDeniedError, UnavailableError
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.take_over import check_statements, list_changed_settings, merge_settings
-from fedkin.protocol.transfer import COUNTER_MARGIN, PhaseStatus, get_cluster_id
+from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, COUNTER_MARGIN, PhaseStatus, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
 from fedkin.server.archive.chains import may_be_rehearsal
 from fedkin.server.archive.comparison import compare_with_chain, list_edited_settings
@@ -48,7 +48,17 @@ from fedkin.server.state.visibility import filter_archive_error
 
 _ARCHIVE_TIMEOUT_S = 10.0
 
-UploadFinder: TypeAlias = Callable[[NodeContext, ObjectStore, Federation, str], Awaitable[Receipt | None]]
+
+class BackupReader(Protocol):
+    """See `fedkin.server.backup.later_changes`, whose package depends on this one."""
+
+    async def find_later_upload(
+        self, context: NodeContext, store: ObjectStore, federation: Federation, origin_id: str
+    ) -> Receipt | None: ...
+
+    async def find_later_renewals(
+        self, store: ObjectStore, name: str, origin_id: str, states: Mapping[str, CredentialState]
+    ) -> dict[str, CredentialState]: ...
 
 
 class _Findings(NamedTuple):
@@ -61,9 +71,8 @@ class _Findings(NamedTuple):
 
 
 class TakeOverService:
-    def __init__(self, node: Node, find_later_upload: UploadFinder) -> None:
-        """`find_later_upload` reads continuous backups, whose package depends on this one."""
-        self._find_later_upload = find_later_upload
+    def __init__(self, node: Node, backups: BackupReader) -> None:
+        self._backups = backups
         self._node = node
         self._context = node.context
         self._owners = OwnerMonitor()
@@ -247,7 +256,7 @@ class TakeOverService:
                 plan = await self._add_owner(federation, findings._replace(plan=plan), is_rehearsal)
             if archiver and status.has_served and plan.head and plan.head.phase != "deleted":
                 store, origin_id = archiver.objects.store, findings.origin_id
-                receipt = await self._find_later_upload(context, store, federation, origin_id)
+                receipt = await self._backups.find_later_upload(context, store, federation, origin_id)
                 plan = replace(plan, later_upload=receipt)
         except (ObjectStoreError, ArchiveContentError, ConfigurationError) as error:
             return _Findings(TakeOverPlan("unreachable", filter_archive_error(str(error))))
@@ -345,6 +354,10 @@ class TakeOverService:
             client_id: convert_credential(credential, federation.clients.get(client_id))
             for client_id, credential in content.credentials.items()
         }
+        if head.settings.token_lifetime_s and _may_lack_renewals(federation):
+            states |= await self._backups.find_later_renewals(
+                objects.store, federation.name, origin_id, states
+            )
         history_id = get_history_id(self._context.config.cluster_id, self._context.state, federation)
         override_ids = await objects.find_archived_overrides(federation, origin_id, history_id)
         return _Findings(plan, states, override_ids, origin_id, progress)
@@ -402,6 +415,13 @@ def _add_changes(federation: Federation, findings: _Findings) -> TakeOverPlan:
         if is_erased or latest.token_hash != current.token_hash or client_id not in federation.clients:
             changes[client_id] = latest
     return replace(findings.plan, changes=changes, erased_ids=sorted(erased_ids))
+
+
+def _may_lack_renewals(federation: Federation) -> bool:
+    """Neither the owner nor a restore of the continuous backup lacks one that this backup has."""
+    lifecycle = federation.lifecycle
+    source_id = lifecycle.imported.source_id if lifecycle.imported and lifecycle.generation == 1 else ""
+    return lifecycle.phase == "suspended" and not lifecycle.chain and ARCHIVE_SOURCE_MARKER not in source_id
 
 
 def _list_changed_clients(federation: Federation) -> list[str]:

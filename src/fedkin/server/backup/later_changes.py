@@ -1,0 +1,84 @@
+"""Finds what a federation's latest continuous backup has, and a suspended copy or the chain lacks."""
+
+import asyncio
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from fedkin.ledger import lookups
+from fedkin.ledger.rules.imports import CLIENT_DECODER
+from fedkin.ledger.sequences import contains_sequence
+from fedkin.ledger.state import Federation
+from fedkin.object_store import ObjectStore
+from fedkin.protocol.admin import CredentialState
+from fedkin.protocol.messages import Receipt
+from fedkin.protocol.transfer import get_cluster_id
+from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.backup.client_rows import read_client_rows
+from fedkin.server.backup.directory import (
+    BackupDirectory,
+    MissingObjectError,
+    UnreadableObjectError,
+    list_backups,
+)
+from fedkin.server.backup.formats import Manifest
+from fedkin.server.state.context import NodeContext
+
+
+async def find_later_upload(
+    context: NodeContext, store: ObjectStore, federation: Federation, origin_id: str
+) -> Receipt | None:
+    """Return the last upload of the latest backup, if another cluster wrote that and `federation` lacks it.
+
+    A copy with that receipt descends from the backup, and so has all its uploads.
+    """
+    if not (backup := await _find_latest_backup(store, federation.name, origin_id)):
+        return None
+    _, manifest = backup
+    if not manifest.last_upload or get_cluster_id(manifest.history_id) == context.config.cluster_id:
+        return None
+    _, receipt = manifest.last_upload
+    client = federation.clients.get(receipt.client_id)
+    if not (client and contains_sequence(client.used_sequences, receipt.sequence)):
+        return receipt
+    upload = await lookups.find_upload(context.replica, federation.name, client, receipt.sequence)
+    return receipt if upload and upload.get_receipt() != receipt else None
+
+
+async def find_later_renewals(
+    store: ObjectStore, name: str, origin_id: str, states: Mapping[str, CredentialState]
+) -> dict[str, CredentialState]:
+    """Return those of the chain's `states` that a renewal has changed. The chain can lack an hour of them."""
+    if not (backup := await _find_latest_backup(store, name, origin_id)):
+        return {}
+    try:
+        rows = (await read_client_rows(*backup)).rows
+    except UnreadableObjectError:  # A lost page must not prevent the restore of a file.
+        return {}
+
+    def select_renewals() -> dict[str, CredentialState]:
+        return {
+            row.client_id: replace(state, time_ms=row.credential_time_ms, token_hash=row.token_hash)
+            for row in map(CLIENT_DECODER.decode, rows.values())
+            if (state := states.get(row.client_id))
+            and state.token_hash
+            and row.credential_generation == state.generation
+            and row.credential_time_ms > state.time_ms
+        }
+
+    return await asyncio.to_thread(select_renewals)
+
+
+async def _find_latest_backup(
+    store: ObjectStore, name: str, origin_id: str
+) -> tuple[BackupDirectory, Manifest] | None:
+    for backup_id in (each for each in reversed(await list_backups(store)) if each[:2] == (name, origin_id)):
+        directory = BackupDirectory(store, backup_id)
+        try:
+            if manifest := await directory.find_latest_manifest():
+                return directory, manifest
+        except MissingObjectError:
+            raise
+        except (ArchiveContentError, UnreadableObjectError):  # No restore can read this backup either.
+            continue
+    return None
