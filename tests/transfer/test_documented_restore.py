@@ -40,37 +40,105 @@ def run_node(directory):
             process.terminate()
 
 
-def test_documented_commands_restore_a_lost_cluster(tmp_path, monkeypatch):
-    def has_current_backup():
+def open_client(client_id):
+    return Client.from_credentials(f"credentials/{client_id}.toml", state_directory=client_id, timeout_s=60)
+
+
+def create_federation(admin, directory):
+    """Return the version of client a, which has synced. Client b has not."""
+    admin.create_federation("demand", WORKLOAD.initial_parameters)
+    run_command(None, "client", "enroll", "demand", "a", "b", "--admin-file", f"{directory}/admin.toml")
+    with open_client("a") as client:
+        return sync_client(client, 1).version
+
+
+def wait_for_backup(admin):
+    def is_current():
         archive = admin.get_cluster_status().archive
         return archive.backup_lags_s.get("demand") == 0 and not archive.incomplete_backups
 
-    def open_client(client_id):
-        return Client.from_credentials(
-            f"credentials/{client_id}.toml", state_directory=client_id, timeout_s=60
-        )
+    wait_until(is_current, "the backup has the upload", timeout_s=120)
 
+
+def run_printed_command(output, index=0):
+    command = re.findall(r"run: fedkin (.*)", output)[index]
+    return run_command(None, *shlex.split(command), input_text="demand\n")
+
+
+def check_clients(version):
+    with open_client("a") as client:
+        assert sync_client(client, 2).version > version
+    with open_client("b") as client, pytest.raises(AuthenticationError):
+        client.get_model()
+
+
+@pytest.fixture
+def addresses(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with ExitStack() as resources:
-        address = f"127.0.0.1:{reserve_first_port(resources, 1)}"
-        run_command(None, *list_commands("# Backup, restore and move", address)[0])
-        with run_node("fedkin-cluster") as admin:
-            admin.create_federation("demand", WORKLOAD.initial_parameters)
-            run_command(
-                None, "client", "enroll", "demand", "a", "b", "--admin-file", "fedkin-cluster/admin.toml"
-            )
-            with open_client("a") as client:
-                version = sync_client(client, 1).version
-            wait_until(has_current_backup, "the backup has the upload", timeout_s=120)
-            admin.revoke_client("demand", "b")
+        yield [f"127.0.0.1:{reserve_first_port(resources, 1)}" for _ in range(2)]
 
-        initialization, *others = list_commands("## Restore", address)
-        run_command(None, *initialization)
-        monkeypatch.setenv("FEDKIN_ADMIN_FILE", re.search(r"export FEDKIN_ADMIN_FILE=(\S+)", PAGE)[1])
+
+def test_documented_commands_restore_a_lost_cluster(addresses, monkeypatch):
+    run_command(None, *list_commands("# Backup, restore and move", addresses[0])[0])
+    with run_node("fedkin-cluster") as admin:
+        version = create_federation(admin, "fedkin-cluster")
+        wait_for_backup(admin)
+        admin.revoke_client("demand", "b")
+
+    initialization, *others = list_commands("## Restore", addresses[0])
+    run_command(None, *initialization)
+    monkeypatch.setenv("FEDKIN_ADMIN_FILE", re.search(r"export FEDKIN_ADMIN_FILE=(\S+)", PAGE)[1])
+    with run_node("new"):
+        for arguments in others:
+            run_command(None, *arguments, input_text="demand\n")
+        check_clients(version)
+
+
+def test_documented_file_and_the_printed_command_restore_a_cluster_without_an_archive(addresses, monkeypatch):
+    run_command(None, "cluster", "init", addresses[0], "--no-archive")
+    monkeypatch.setenv("FEDKIN_ADMIN_FILE", "fedkin-cluster/admin.toml")
+    with run_node("fedkin-cluster") as admin:
+        version = create_federation(admin, "fedkin-cluster")
+        for arguments in list_commands("## Back up to a file", ""):
+            run_command(None, *arguments)
+        run_command(None, "client", "revoke", "demand", "b")
+
+    run_command(None, *list_commands("## Restore", addresses[0])[0])
+    monkeypatch.setenv("FEDKIN_ADMIN_FILE", "new/admin.toml")
+    with run_node("new"):
+        run_printed_command(run_command(None, "federation", "restore", "demand.backup"))
+        check_clients(version)
+
+
+def test_documented_rehearsal_leaves_the_real_cluster_as_it_was(addresses, monkeypatch):
+    run_command(None, *list_commands("# Backup, restore and move", addresses[0])[0])
+    with run_node("fedkin-cluster") as admin:
+        version = create_federation(admin, "fedkin-cluster")
+        wait_for_backup(admin)
+        admin.revoke_client("demand", "b")
+        initialization, restore, resumption, _ = list_commands("## Restore", addresses[1])
+        run_command(None, *initialization, "--load-balancer", "none")
+        monkeypatch.setenv("FEDKIN_ADMIN_FILE", "new/admin.toml")
         with run_node("new"):
-            for arguments in others:
-                run_command(None, *arguments, input_text="demand\n")
-            with open_client("a") as client:
-                assert sync_client(client, 2).version > version
-            with open_client("b") as client, pytest.raises(AuthenticationError):
-                client.get_model()
+            output = run_command(None, *restore)
+            assert "still serves it" in run_command(None, *resumption, input_text="demand\n", exit_code=1)
+            assert "REHEARSAL" in run_printed_command(output, 1)
+            run_command(None, "client", "rotate", "demand", "a", exit_code=1)
+            run_command(None, "client", "erase", "demand", "a", "--confirm", "a")
+            run_command(None, "federation", "delete", "demand", "--confirm", "demand")
+        check_clients(version)
+
+
+def test_documented_commands_move_a_federation(addresses):
+    for directory, address in zip(("old", "new"), addresses, strict=True):
+        run_command(None, *list_commands("# Backup, restore and move", address)[0], "--directory", directory)
+    with run_node("old") as admin, run_node("new"):
+        version = create_federation(admin, "old")
+        admin.revoke_client("demand", "b")
+        move, listing = list_commands("## Move a federation", "")
+        run_command(None, *move)
+        assert re.search(r"^a ", run_command(None, *listing), re.MULTILINE)
+        admin.delete_federation("demand", confirm="demand")
+        check_clients(version)
+        assert not re.search(r"^a ", run_command(None, *listing), re.MULTILINE)
