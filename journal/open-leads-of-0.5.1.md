@@ -16,11 +16,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | With a stale NFS mount of the archive, systemd can fail before the node runs (`ReadWritePaths`) | Read |
 | No alert fires if all pods of one cluster lose their addresses beside a healthy cluster | Seen |
 
-## Rollback and erasure
-
-| Lead | Evidence |
-|---|---|
-
 ## Access and HTTP
 
 | Lead | Evidence |

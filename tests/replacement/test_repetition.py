@@ -135,6 +135,22 @@ def test_resume_repeats_a_rollback_before_the_last_32_or_refuses(has_archive, na
         resume_federation(cluster, name, *["--trust-credentials"] * (not has_archive))
 
 
+def test_resume_that_expired_inputs_refuse_repeats_no_erasure(cluster, name, tmp_path):
+    fleet, round_id, _, _ = create_corrupt_backup(cluster, name, tmp_path / "backup")
+    fleet.roll_back(to_round=round_id)
+    cluster.admin.erase_client(name, "store-2", confirm="store-2")
+    run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+    cluster.admin.update_settings(name, {"upload_retention_s": 0})
+    wait_until(
+        lambda: len(cluster.admin.plan_rollback(name, to_round=round_id).expired_ids) == 3, "inputs expire"
+    )
+    assert "have expired" in resume_federation(cluster, name, exit_code=1)
+    assert not cluster.admin.find_client(name, "store-2").erased_sequence
+    fleet.roll_back(to_round=round_id, allow_expired=True)
+    resume_federation(cluster, name)
+    assert cluster.admin.find_client(name, "store-2").erased_sequence
+
+
 DELAYED_REPETITION_SCRIPT = """
 import asyncio, pathlib, fedkin.cli
 from fedkin.server.replacement.repetition import RollbackRepeater

@@ -42,8 +42,12 @@ class RollbackRepeater:
         self._context, self._admin = context, admin
         self._rollbacks = RollbackService(context, admin)
 
-    def check_request(
-        self, federation: Federation, archived_logs: list[list[LoggedRollback]], request: TakeOverRequest
+    async def check_request(
+        self,
+        federation: Federation,
+        archived_logs: list[list[LoggedRollback]],
+        request: TakeOverRequest,
+        precondition: Precondition,
     ) -> None:
         """Raise, before anything is changed, what `prepare_models` would for the present clients."""
         if not request.is_dry_run:  # Its sender has not added the clients that a mask can have.
@@ -56,8 +60,15 @@ class RollbackRepeater:
                 "or repeat the earlier ones with 'fedkin federation rollback' and pass --accept-missing"
             )
         missing = list_missing_rollbacks(federation.lifecycle.rollback_log, *logs)
-        if not federation.lifecycle.pending_rollback:
-            self._plan_steps(federation, missing, request)
+        if federation.lifecycle.pending_rollback:
+            return
+        for rollback, target, clients in self._plan_steps(federation, missing, request)[0]:
+            if target and clients:
+                plan = await self._rollbacks.plan_rollback(
+                    federation.name, _select_clients(target, clients), precondition
+                )
+                if plan.expired_ids and not rollback.allows_expired:
+                    raise _create_expiry_error(federation.name)
 
     async def prepare_models(
         self,
@@ -162,7 +173,7 @@ class RollbackRepeater:
         allows_expired: bool,
     ) -> None:
         if clients:
-            target = RollbackTarget(target.round_id, target.time_s, [each.client_id for each in clients])
+            target = _select_clients(target, clients)
             await self._start_rollback(federation, target, allows_expired, precondition, True)
 
     async def _start_rollback(
@@ -180,11 +191,7 @@ class RollbackRepeater:
         try:
             await self._rollbacks.start_rollback(name, request, precondition, is_repeated=is_repeated)
         except ExpiredError as error:
-            raise ConflictError(
-                f"federation {name!r} stays suspended, because its backup has models that a later "
-                f"rollback replaced, and inputs of the earlier models have expired. Run 'fedkin federation "
-                "rollback' with --allow-expired, or pass --skip-rollbacks to serve the backup's models"
-            ) from error
+            raise _create_expiry_error(name) from error
         await self._wait_for_completion(name)
 
     async def _wait_for_completion(self, name: str) -> None:
@@ -270,6 +277,18 @@ def _plan_repetitions(
         clients = [federation.clients_by_index[each] for each in indexes if target or each in unknown_indexes]
         steps.append((rollback, target, clients))
     return steps
+
+
+def _select_clients(target: RollbackTarget, clients: list[Client]) -> RollbackTarget:
+    return RollbackTarget(target.round_id, target.time_s, [each.client_id for each in clients])
+
+
+def _create_expiry_error(name: str) -> ConflictError:
+    return ConflictError(
+        f"federation {name!r} stays suspended, because its backup has models that a later "
+        "rollback replaced, and inputs of the earlier models have expired. Run 'fedkin federation "
+        "rollback' with --allow-expired, or pass --skip-rollbacks to serve the backup's models"
+    )
 
 
 def _is_rolled_back(federation: Federation, client: Client) -> bool:

@@ -200,7 +200,7 @@ class TakeOverService:
         archived_logs = (
             await read_archived_logs(archiver.objects, federation, head) if archiver and head else []
         )
-        self._repeater.check_request(federation, archived_logs, request)
+        await self._repeater.check_request(federation, archived_logs, request, precondition)
         if request.is_dry_run:
             return
         if later_settings != settings:  # It comes first, since a partition change raises the generation too.
