@@ -34,7 +34,8 @@ test-newest:
 	uv pip install --quiet --python .tools/newest/bin/python --no-deps --requirement requirements-newest.lock \
 		--editable .
 	.tools/newest/bin/fedkin compile
-	.tools/newest/bin/pytest -n 3 -p no:cacheprovider tests/test_runtime_versions.py tests/ledger/test_integrity.py
+	.tools/newest/bin/pytest -n 3 -p no:cacheprovider tests/test_runtime_versions.py tests/ledger/test_integrity.py \
+		tests/ledger/test_state_repair.py "tests/compatibility/test_released_histories.py::test_released_history_opens_whole[0.5.0-9-wiped]"
 
 # Needs uv. It runs the tests with the lowest versions that pyproject.toml permits.
 test-lowest:
