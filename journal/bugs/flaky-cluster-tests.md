@@ -11,7 +11,9 @@ A full run at a load average of 150 had 15 failures, and all but two had the fir
 | `make test-newest` compiled its kernels under the lock of the same cache, beside `make test` | A node logged nothing for 90 s. It was new, and showed in the first full run | It has a cache of its own |
 | The source changed during the run | Nodes compiled their kernels again, or imported a mix of two commits | None. Test in a checkout of its own |
 
-One of the two others is the pooling test, whose result depended on the processor. The last, `test_node_without_space_blocks_a_resize_until_it_is_cancelled`, timed out once in that run, and passed three times afterwards. Its cause is unknown.
+One of the two others is the pooling test, whose result depended on the processor. The last, `test_node_without_space_blocks_a_resize_until_it_is_cancelled`, timed out once in that run, and passed three times afterwards. Its log was not kept. It later passed 60 of 60 runs on one busy core, and with the second new node started at five delays around the cancellation.
+The likeliest causes are the two above that delay a start: its first wait allows 120 s for nodes that may have to compile. A reading found one more: in Python 3.11 the archiver's `wait_for` could lose a cancellation, so that a removed node would not exit.
+It now uses `asyncio.timeout`. Neither cause is shown.
 
 A compilation took up to 110 s on the busy machine, against a timeout of 120 s for a node's start. CI compiled first, but `make test` did not, so in a new checkout every worker's first cluster compiled at once. It now runs `fedkin compile`.
 

@@ -14,4 +14,6 @@ byte after the command has started, and a bit could still flip between that read
 back once soon after its write finds a bad write and would pass the tester's case, but not a flip of the next minute. Correcting single bits from the checksum does not
 restore a damaged sector, which is how disks fail.
 
+A later attempt considered a scrub at full speed once a node is down. It comes too late: the copy that could repair the fragment is on that node.
+
 It is [a limit](../cluster-limits.md).

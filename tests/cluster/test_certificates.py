@@ -165,6 +165,6 @@ def test_node_keeps_its_certificate_if_the_files_are_no_renewal(tmp_path, source
         assert x509.load_pem_x509_certificate(served.encode()) == expected
 
         shutil.copy(cluster.directory / "ca.pem", own_files.ca_file)
-        files._write_certificate(cluster.configs[0], ())
+        files._write_certificate(cluster.configs[0], ["added.invalid"])
         wait_until(lambda: "certificate_reloaded" in cluster.get_log_path(0).read_text(), "it is renewed")
         cluster.wait_until_ready()

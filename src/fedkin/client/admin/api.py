@@ -342,7 +342,8 @@ class AdminApi:
                 self._on_outage(
                     f"the change is committed; waiting up to {math.ceil(reads.remaining_s)} s, until "
                     f"the nodes {reads.node_indexes} have applied it or their max_stale_read_s has ended. "
-                    "A machine that a resize has replaced counts too: see docs/resize.md"
+                    "A machine that a resize has replaced counts too. If it is off for good, interrupt this "
+                    "command, and restart each node without its file retired-leases.1"
                 )
             deadline = min(deadline, time.monotonic() + reads.remaining_s)
             time.sleep(max(0.0, min(_POLL_INTERVAL_S, deadline - time.monotonic())))

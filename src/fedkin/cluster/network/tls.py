@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -211,7 +212,7 @@ def _find_rejection(loaded: _FileContents, new: _FileContents, host: str) -> str
             return "certificate_file or ca_file belongs to another CA"
     loaded_names, names = (set(get_host_names(each.certificate)) for each in (loaded, new))
     # The name of `get_cluster_host_name` tells apart the clusters of one CA.
-    if any(name.endswith(".invalid") for name in names ^ loaded_names):
+    if any(fnmatch(name, "cluster-*.invalid") for name in names ^ loaded_names):
         return "certificate_file belongs to another cluster"
     return f"certificate_file is not valid for {host}" if host in loaded_names - names else ""
 

@@ -45,7 +45,7 @@ async def offer_last_copies(context: NodeContext, may_have_last_copies: Callable
     while True:
         await asyncio.sleep(_OFFER_INTERVAL_S)
         if may_have_last_copies():
-            with closing(ChannelGroup()) as group, suppress(OSError):
+            with closing(ChannelGroup()) as group, suppress(OSError, FedkinError):
                 await asyncio.to_thread(send_fragments, group)
 
 
