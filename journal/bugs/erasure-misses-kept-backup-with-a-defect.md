@@ -1,6 +1,6 @@
 # An erasure misses a kept backup that has a defect
 
-**Found by** two independent testers (models): one by reading the fixes of the continuous backup, and one with a script, whose part was the operator's tools.
+**Found by** two independent testers (models): one by reading the fixes of the continuous backup, and one with scripts for the first and the third case, whose part was the operator's tools.
 
 **Symptom.** The erased client's bytes stayed in a kept previous backup in six cases.
 
@@ -8,7 +8,7 @@
 |---|---|
 | A damaged client page | The uploads after the client's last readable row stayed, with no error. The new manifest no longer showed the damage |
 | A damaged last manifest | The objects after the last intact one stayed, with no error |
-| The last writer's unfinished step | Its segments stayed if the client had no row |
+| The last writer's unfinished step | Its segments stayed if the client had no row, or a row without data |
 | A missing definition | The erasure failed until the backup expired |
 | One unreadable object | The same, for all other objects too |
 | A rewrite after damage was in progress | The same, for the part before the rewrite |
