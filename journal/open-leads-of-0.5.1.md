@@ -12,7 +12,7 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 |---|---|
 | A snapshot does not drop an abandoned history from `legacy.sqlite`, whose rows are converted later | Read |
 | With retentions of seconds, a piece with pinned receipts is rewritten so often that a slow copy of the history starts again forever | Read |
-| In a resize's new log, the prerequisite of etcd 3.6 is compared with no version, so 3.5.16 and 3.6 can found it together (`check_version`) | Read |
+| In a resize's new log, etcd 3.6 can be refused beside 3.5.30, whose patch release is stored only once it votes (`check_version`) | Read |
 | With a stale NFS mount of the archive, systemd can fail before the node runs (`ReadWritePaths`) | Read |
 | No alert fires if all pods of one cluster lose their addresses beside a healthy cluster | Seen |
 

@@ -228,3 +228,10 @@ def test_series_3_7_runs_only_in_a_cluster_that_has_its_data():
         with pytest.raises(ConfigurationError, match=r"etcd 3\.7\.5 is untested"):
             check_version(version, started_versions, is_complete=True)
     check_version(version, {0: version, 1: EtcdVersion(3, 6, 18)}, is_complete=True)
+
+
+def test_new_log_is_not_founded_beside_a_release_that_lacks_the_prerequisite():
+    version = EtcdVersion(3, 6, 18)
+    with pytest.raises(ConfigurationError, match=r"to have run etcd 3\.5\.26"):
+        check_version(version, {}, is_complete=False, waiting_versions=[EtcdVersion(3, 5, 16)])
+    check_version(version, {}, is_complete=False, waiting_versions=[EtcdVersion(3, 5, 30)])

@@ -106,7 +106,7 @@ def check_version(
             f"install etcd {required} {_INSTALL_HINT}. The data is unchanged"
         )
     prerequisite = UPGRADE_PREREQUISITES.get(version.series)
-    if prerequisite and min(started_versions.values(), default=version) < prerequisite:
+    if prerequisite and min([version, *started_versions.values(), *waiting_versions]) < prerequisite:
         raise ConfigurationError(
             f"etcd {version} needs every member to have run etcd {prerequisite} or later ({description}): "
             f"install that release of {prerequisite.series} {_INSTALL_HINT}, and restart each node in turn. "
