@@ -47,15 +47,15 @@ def test_downloads_of_a_sole_federation_leave_the_administrator_a_bounded_allowa
         admission.admit(None, "read", 2**20)
 
 
-@pytest.mark.parametrize(("kind", "has_failed"), [("read", True), ("read", False), ("upload", True)])
-def test_stalled_requests_assign_no_retry_time_long_after_the_stall(clock, kind, has_failed):  # noqa: F811
-    """For 20 s, 200 requests arrive in each second, and four of the admitted ones end."""
+@pytest.mark.parametrize("kind", ["read", "upload"])
+def test_stalled_requests_assign_no_retry_time_long_after_the_stall(clock, kind):  # noqa: F811
+    """For 20 s, 200 requests arrive in each second, and four of the admitted ones time out."""
     admission = Admission(2**30, 1000.0, 8192)
     federation = admission.register_request("f", 1)
     reservations = [admission.admit(None, kind, 1, federation=federation) for _ in range(80)]
     for _ in range(80):
         clock.now += 0.25
-        admission.finish_processing(reservations.pop(), has_failed)
+        admission.finish_processing(reservations.pop(), has_failed=True)
         delays_s = [admission.reserve_retry_delay_s(kind, federation) for _ in range(50)]
     assert max(delays_s) <= 10
 

@@ -205,12 +205,8 @@ class Admission:
         self._update_totals(reservation, -1)
 
     def reserve_retry_delay_s(self, kind: RequestKind, federation: FederationLoad) -> float:
-        """Assign a retry time to a request that was refused for overload.
-
-        The rate of reads rises many times over once the caches are warm, or a lost slice is decoded.
-        """
-        now = time.monotonic()
-        delay_s = federation.retry_schedules[kind].reserve_delay_s(now, is_steady=kind != "read")
+        """Assign a retry time to a request that was refused for overload."""
+        delay_s = federation.retry_schedules[kind].reserve_delay_s(now := time.monotonic())
         self._update_shedding(federation, now)
         return delay_s
 

@@ -14,8 +14,8 @@ _MIN_WEIGHT = 16
 INITIAL_RETRY_INTERVAL_S = 0.001
 """Until a backlog's rate is measured. Too short an interval costs attempts, and too long a one idle time."""
 BACKLOG_RESET_DELAY_S = 10.0
-MIN_UNSTEADY_DELAY_S = 4.0
-"""While the service rate can rise at any time, a delay is at most this, or half of the backlog's age."""
+MIN_STALL_DELAY_S = 4.0
+"""While most requests fail, a delay is at most this, or half of the backlog's age."""
 
 
 class ServiceRate:
@@ -57,22 +57,17 @@ class RetrySchedule:
             self._rate.record_completion(now, now - self._refused_at < 2 * FAILURE_TIMEOUT_S)
 
     def reserve_delay_s(
-        self,
-        now: float,
-        request_count: int = 1,
-        max_delay_s: float = MAX_RETRY_DELAY_S,
-        *,
-        is_steady: bool = True,
+        self, now: float, request_count: int = 1, max_delay_s: float = MAX_RETRY_DELAY_S
     ) -> float:
         """Return the delay of the last of `request_count` refused requests.
 
         Those beyond `max_delay_s` get no reservation, and return before the reserved times are used up.
-        Without `is_steady`, or while most requests fail, the present rate does not predict a distant time.
+        While most requests fail, the present rate does not predict a distant time.
         """
         if now - max(self._refused_at, self.last_retry_time) > BACKLOG_RESET_DELAY_S:
             self._rate, self._started_at = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0), now
-        if not is_steady or self._failure_fraction > 1 / 2:
-            max_delay_s = min(max_delay_s, max(MIN_UNSTEADY_DELAY_S, (now - self._started_at) / 2))
+        if self._failure_fraction > 1 / 2:
+            max_delay_s = min(max_delay_s, max(MIN_STALL_DELAY_S, (now - self._started_at) / 2))
         self._refused_at = now
         delay_s = max(self.last_retry_time - now, MIN_RETRY_DELAY_S) + request_count * self.retry_interval_s
         self.last_retry_time = max(self.last_retry_time, now + min(delay_s, max_delay_s))
