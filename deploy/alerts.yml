@@ -6,6 +6,7 @@ groups:
     rules:
       # The second term covers clusters with equal labels, and the third a cluster whose nodes are all down.
       - alert: FedkinNoQuorum
+        # A cluster whose targets have all vanished fires for a day. Silence it when you remove one.
         expr: |
           max by (job, cluster) (fedkin_has_quorum) == 0
             or min by (job, cluster) (
@@ -13,6 +14,7 @@ groups:
             ) == 0
             or max by (job, cluster) (up{job=~"fedkin.*"}) == 0
             or (absent(fedkin_has_quorum) unless on () up{job=~"fedkin.*"})
+            or (max by (job, cluster) (present_over_time(fedkin_has_quorum[1d])) unless max by (job, cluster) (fedkin_has_quorum))
         for: 30s
         labels: {severity: page}
         annotations:
@@ -166,7 +168,8 @@ groups:
           summary: "The move or restore of {{ $labels.federation }} has stopped. Repeat its command."
 
       - alert: FedkinBackupBehind
-        expr: min by (job, cluster, federation) (fedkin_backup_lag_seconds) > 60
+        # A node that is cut off sees no new change, and so no lag.
+        expr: min by (job, cluster, federation) (fedkin_backup_lag_seconds unless on (job, cluster, instance) fedkin_has_quorum == 0) > 60
         for: 5m
         labels: {severity: page}
         annotations:

@@ -21,3 +21,7 @@ were revoked under 0.5.0 on purpose: no revocation has a time.
 **Cost and limits.** The command reads the audit log, which is at most 25 MiB. At level 1, a creation that commits after
 the command has ended survives if its node runs 0.5.0, or fails between that commit and the revocation. Repeating the
 command ends it.
+
+**A bug of this fix.** A token that revoked itself could not list the tokens afterwards, and failed although the
+revocation was complete. One that revoked its creator got a bare 401, as an independent tester (a model) of the core saw.
+Both now read what they need first: `test_token_can_revoke_itself_or_its_creator`.

@@ -9,6 +9,7 @@ import pytest
 from fedkin import AuthenticationError, ConflictError, InvalidRequestError, NotFoundError
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.client.admin.api import ChangePendingError
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
@@ -327,6 +328,30 @@ def test_revocation_names_the_client_tokens_that_it_has_issued_and_ends_them_on_
         run_command(cluster, "token", "revoke", "alice")
         entry = next(each for each in cluster.admin.iterate_audit_log() if each.operation == "revoke_token")
         assert json.loads(entry.details)["descendants"] == ["job"]
+
+
+@pytest.mark.parametrize("caller", ["alice", "job"])
+@pytest.mark.parametrize("is_archive_failing", [True, False])
+def test_token_can_revoke_itself_or_its_creator(tmp_path, caller, is_archive_failing):
+    with LocalCluster(1, archive=tmp_path / "archive" if is_archive_failing else None) as cluster:
+        clusters.create_federation(cluster)
+        tokens = {"alice": cluster.admin.create_token("alice", "owner")[0]}
+        with AdminClient(cluster.endpoints, tokens["alice"]) as alice:
+            alice.rotate_client("chain", "a")
+            tokens["job"] = alice.create_token("job", "owner")[0]
+            if caller == "alice":
+                alice.revoke_token("job")
+        with AdminClient(cluster.endpoints, tokens[caller]) as admin:
+            if not is_archive_failing:
+                descendants, issued_ids = admin.revoke_token("alice")
+                assert ([each.name for each in descendants], issued_ids) == (["job"], {"chain": ["a"]})
+            else:
+                with (
+                    clusters.unmount_archive(cluster),
+                    pytest.raises(ChangePendingError, match="another token"),
+                ):
+                    admin.revoke_token("alice")
+        assert [get_status(cluster, each) for each in tokens.values()] == [401, 401]
 
 
 AT_LEVEL_1 = """

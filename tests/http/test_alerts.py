@@ -122,3 +122,23 @@ def test_alert_counts_the_sync_that_fails_before_its_upload(tmp_path):
         re.fullmatch(patterns["code"], code) and re.fullmatch(patterns["operation"], operation)
         for code, operation in errors
     ), errors
+
+
+@requires_promtool
+def test_cluster_whose_targets_have_vanished_has_no_quorum(tmp_path):
+    series = {
+        f'{name}{{job="fedkin",cluster="{cluster}",instance="{cluster}"}}': values
+        for name in ("up", "fedkin_has_quorum")
+        for cluster, values in [("healthy", "1+0"), ("vanished", "1+0x600 stale _")]
+    }
+    check_firing_clusters(tmp_path, "FedkinNoQuorum", series, ['{cluster="vanished"}'])
+
+
+@requires_promtool
+def test_node_that_is_cut_off_hides_no_lag_of_the_backup(tmp_path):
+    series = {}
+    for has_quorum, lag_s in [(0, 0), (1, 100)]:
+        labels = f'job="fedkin",cluster="a",instance="{has_quorum}"'
+        series[f"fedkin_has_quorum{{{labels}}}"] = f"{has_quorum}+0"
+        series[f'fedkin_backup_lag_seconds{{{labels},federation="f"}}'] = f"{lag_s}+0"
+    check_firing_clusters(tmp_path, "FedkinBackupBehind", series, ['{cluster="a"}'])

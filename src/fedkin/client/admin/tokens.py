@@ -1,7 +1,7 @@
 """The administrator's calls for named tokens and the audit log."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -63,9 +63,10 @@ class TokenApi(AdminApi):
         It returns once the archive has the revocation and no node accepts the token or one that was
         created with it. The client tokens that they have issued stay valid, and the result names them.
         """
+        all_tokens = self.list_tokens()
         tokens = {
             each.federation: each
-            for each in self.list_tokens()
+            for each in all_tokens
             if each.name == name and federation in (None, each.federation)
         }
         if not tokens:
@@ -73,24 +74,34 @@ class TokenApi(AdminApi):
         if len(tokens) > 1 and None not in tokens:
             raise ConflictError(f"{len(tokens)} federations have a token named {name!r}: name the federation")
         token = tokens.pop(None, None) or tokens.popitem()[1]
+        own_id, own_result = hash_token(self._token)[:TOKEN_ID_LENGTH], None
+        descendants = list_descendants(all_tokens, [token.token_id], self.iterate_audit_log())
+        if own_id == token.token_id:  # This client can read nothing after its own revocation.
+            own_result = self._revoke_descendants(token, own_id)
+        elif any(each.token_id == own_id for each in descendants):
+            own_result = self._describe_revocation(token, descendants, self.iterate_audit_log())
         try:
             self._revoke_until_complete(name, token.token_id)
-            descendants, entries = self._revoke_descendants(token)
         except AuthenticationError as error:
-            if hash_token(self._token)[:TOKEN_ID_LENGTH] != token.token_id:
+            if not own_result:
                 raise
             raise ChangePendingError(
-                f"token {name!r} has revoked itself, and cannot wait until that is complete: repeat the "
-                "revocation with another token"
+                f"token {name!r} is revoked, and with it the one of this command, which cannot wait until "
+                "that is complete: repeat the revocation with another token"
             ) from error
+        try:
+            result = self._revoke_descendants(token, own_id)
+        except AuthenticationError:
+            if not own_result:
+                raise
+            result = own_result
         others = [key for key, each in tokens.items() if each.state not in _ENDED_STATES]
         if others and token.state in _ENDED_STATES:
             raise ConflictError(
                 f"the cluster's token {name!r} was already {token.state}, but federation {others[0]!r} has "
                 "one of that name: name the federation to revoke it"
             )
-        token_ids = {each.token_id for each in (token, *descendants)}
-        return TokenRevocation(descendants, self._list_issued_clients(token_ids, entries))
+        return result
 
     def iterate_audit_log(self, *, start_time_s: float = 0.0) -> Iterator[AuditEntry]:
         """Yield the entries that may count a request from the Unix time `start_time_s` on, oldest first."""
@@ -100,18 +111,21 @@ class TokenApi(AdminApi):
             yield from (each for each in page.entries if each.max_time_s >= start_time_s)
             after_id = page.next_after_id
 
-    def _revoke_descendants(self, token: TokenInfo) -> tuple[list[TokenInfo], list[AuditEntry]]:
-        """A node of release 0.5.0 revokes only the named token. Also return the audit log afterwards."""
+    def _revoke_descendants(self, token: TokenInfo, own_id: str) -> TokenRevocation:
+        """A node of release 0.5.0 revokes only the token that a request names."""
         while True:
             tokens, entries = self.list_tokens(), list(self.iterate_audit_log())
             descendants = list_descendants(tokens, [token.token_id], entries)
             if not (remaining := [each for each in descendants if each.state not in _ENDED_STATES]):
-                return descendants, entries
-            for each in remaining:
+                return self._describe_revocation(token, descendants, entries)
+            for each in sorted(remaining, key=lambda each: each.token_id == own_id):
                 self._revoke_until_complete(each.name, each.token_id)
 
-    def _list_issued_clients(self, token_ids: set[str], entries: list[AuditEntry]) -> dict[str, list[str]]:
+    def _describe_revocation(
+        self, token: TokenInfo, descendants: list[TokenInfo], entries: Iterable[AuditEntry]
+    ) -> TokenRevocation:
         """A client is listed until its revocation, or a rotation by another token. A renewal ends nothing."""
+        token_ids = {each.token_id for each in (token, *descendants)}
         client_ids: dict[str, set[str]] = {}
         for entry in entries:
             if entry.operation != "set_credentials" or not entry.federation:
@@ -129,7 +143,7 @@ class TokenApi(AdminApi):
                     each.client_id for each in clients if each.token_hash and each.client_id in ids
                 ]:
                     issued_ids[name] = valid_ids
-        return issued_ids
+        return TokenRevocation(descendants, issued_ids)
 
     def _revoke_until_complete(self, name: str, token_id: str) -> None:
         deadline = time.monotonic() + ARCHIVE_TIMEOUT_S
