@@ -14,6 +14,7 @@ import numpy as np
 
 from faults.client_process import run_sync
 from faults.processes import join_process, start_process
+from faults.statements import resume_federation
 from fedkin.client.admin import AdminClient
 from fedkin.client.credentials import Credentials
 from fedkin.client.http.event_loop import run_blocking
@@ -92,9 +93,7 @@ class AccessTraffic:
     def _resume_after_restore(self) -> None:
         if self._cluster.admin.get_phase(FEDERATION).phase == "suspended":
             self._expected_entries.clear()
-            self._cluster.admin.resume_federation(
-                FEDERATION, confirm=FEDERATION, take_over=True, keep_training=True
-            )
+            resume_federation(self._cluster.admin, FEDERATION)
 
     def _sync_client(self, client: Credentials, kill_after_line_count: int = 0) -> int:
         """Return the number of executed lines, or 0 if the process was killed."""

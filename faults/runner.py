@@ -24,6 +24,7 @@ from faults.previous_release import PREVIOUS_RELEASE_OFFSET, install_previous_re
 from faults.replacements import run_replaced_federation
 from faults.report import Report, create_report
 from faults.schedule import DATA_FAULTS, RESTORE_FAULTS, Episode
+from faults.statements import resume_federation
 from faults.traffic import Traffic, TrafficSettings, open_traffic, verify_durability
 from fedkin.protocol.errors import FedkinError
 from fedkin.testing.local_cluster import LocalCluster
@@ -131,7 +132,7 @@ class EpisodeRunner:
 
         def resume_federations() -> None:
             for each in sorted({name, *admin.get_cluster_status().suspended_federations}):
-                admin.resume_federation(each, confirm=each, take_over=True, keep_training=True)
+                resume_federation(admin, each)
 
         self._wait_until("suspend the federation", lambda: admin.get_phase(name).phase != "suspended")
         self._wait_until("resume the federations", resume_federations)

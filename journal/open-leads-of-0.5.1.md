@@ -43,6 +43,5 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Test | What it would miss |
 |---|---|
-| The `resume_federation` helpers of the tests and of the fault suite | A needless demand for `--take-over` or a training statement, since they always pass them |
 | `test_any_request_is_reached` | Too many refusals because nodes are down |
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |

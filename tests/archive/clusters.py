@@ -4,6 +4,7 @@ import json
 import shutil
 from contextlib import contextmanager
 
+from faults.statements import select_statements
 from fedkin.client import transfer
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.testing import LocalCluster
@@ -64,10 +65,11 @@ def wait_until_archived(cluster, node_index=0):
 
 
 def resume_federation(cluster, **options):
+    statements = select_statements(cluster.admin, "chain")
     body = {
         "expected_generation": get_phase(cluster)["generation"],
-        "takes_over": True,
-        "discards_training": False,
+        "takes_over": statements["take_over"],
+        "discards_training": False if statements["keep_training"] else None,
         **options,
     }
     return send_admin_request(cluster, "POST", "/take-over", body)

@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 from click.testing import CliRunner
 
+from faults.statements import select_statements
 from fedkin.cli import main
 from fedkin.testing.node_process import wait_until
 
@@ -38,9 +39,13 @@ def restart_nodes(cluster):
 
 
 def resume_federation(cluster, name, *options, exit_code=0):
-    """Unless it is a rehearsal, the operator states that any previous owner is stopped. Training is kept."""
-    options += ("--take-over",) * ("--rehearsal" not in options)
-    options += ("--keep-training",) * ("--discard-training" not in options)
+    """Where it may be asked, the operator states that the last owner is stopped, and keeps the training."""
+    if "--rehearsal" not in options:
+        statements = select_statements(cluster.admin, name)
+        options += ("--take-over",) * statements["take_over"]
+        options += ("--keep-training",) * (
+            statements["keep_training"] and "--discard-training" not in options
+        )
     return run_command(
         cluster, "federation", "resume", name, "--confirm", name, *options, exit_code=exit_code
     )

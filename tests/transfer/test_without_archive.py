@@ -18,7 +18,7 @@ from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, PermissionDeniedError
 from fedkin.protocol.transfer import PhaseStatus
 from fedkin.testing import LocalCluster
-from tests.transfer.backups import create_history
+from tests.transfer.backups import create_history, sync_client
 from tests.transfer.commands import (
     get_client_states,
     get_status,
@@ -468,3 +468,20 @@ def test_source_of_a_move_repeats_the_saved_settings_of_its_destination(first, s
             admin.suspend_federation(name)
         source.resume_federation(name, confirm=name, take_over=True, trust_credentials=True)
     assert first.admin.get_federation(name).settings.token_lifetime_s == 86_400
+
+
+def test_rollback_of_only_uploads_is_reported_after_the_rounds_have_caught_up(tmp_path):
+    with LocalCluster(1, archive=None) as cluster:
+        client = create_history(cluster, "chain")["a"]
+        other_client = create_history(cluster, "other", "a")["a"]
+        take_snapshot(cluster, tmp_path / "snapshot")
+        client.transport.timeout_s = other_client.transport.timeout_s = 60
+        sync_client(client, 10)
+        get_status(cluster)
+        round_id = cluster.admin.get_phase("chain").round_id
+        roll_back_cluster(cluster, tmp_path / "snapshot")
+        while cluster.admin.get_phase("chain").round_id <= round_id:
+            sync_client(other_client, 10)
+        assert "'chain' is older than the state" in get_status(cluster, exit_code=5)
+        resume_federation(cluster, "chain", "--trust-credentials")
+        get_status(cluster)

@@ -61,6 +61,8 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     extensions: list[Extension] = []
     is_partial: bool = False
     """Whether it has only the changes during one suspension. It has a file of its own then."""
+    sequence_sum: int = 0
+    """Of the clients' highest sequences. Unlike `round_id`, it does not rise again in an idle cluster."""
 
     @classmethod
     def from_clients(
@@ -85,6 +87,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             source_id=status.source_id or "",
             settings_generation=status.settings_generation,
             extensions=status.extensions,
+            sequence_sum=sum(each.sequence for each in clients),
         )
 
     def add_credentials(self, other: "SavedState") -> "SavedState":
@@ -132,6 +135,10 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             return f"it was {self.end}"
         if self.history_id == status.history_id and self.round_id > status.round_id:
             return f"it is at round {status.round_id}, but has been at round {self.round_id}"
+        if self.history_id == status.history_id and self.sequence_sum > sum(
+            each.sequence for each in clients
+        ):
+            return "it lacks uploads that it has had"
         return None
 
 
