@@ -13,3 +13,15 @@
 **Cost.** Such a refusal receives the body and commits a record. Before `finalize`, a client of release 0.4.0 or earlier with a pending upload stays refused.
 
 **Test.** `test_refused_upload_without_a_base_version_stays_refused_after_a_read`.
+
+## Three finds in that fix
+
+An independent tester (a model) of the fixes of rollbacks found them. The tests follow the one above.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After one lost reply, the library raised `InvalidUploadError` instead of `ModelReplacedError` | It stated no base version until it had seen a rollback, so it got the answer that is meant for release 0.4.0. A refused `sync` counted toward that answer too | Only a second request for a receipt gets 400, and the library then asks the status for the cause. Always stating the base version was tried and undone: the fault checks permit no new header without a rollback |
+| A refused upload was applied after another refusal, an empty retry, an erasure, or with another header | The record had one digest, of the raw body, and an erasure cleared it | It has the payload digests of the last 16, also across an erasure. Recording only a range of sequences was rejected, since clients reuse a refused one |
+| Deterministic training from a model that the rollback had kept gave the refused bytes, and was refused forever | Only the sequence and the bytes were compared | They pass after the read if the rollback has copied the model of the client's last sync. Otherwise the message asks for a new sequence |
+
+**Open.** The library of 0.5.0 sends the same headers as that of 0.4.0. If it loses the reply to a refused request for a receipt, it still gets `InvalidUploadError`. The other answer would lock the earlier one out for good.

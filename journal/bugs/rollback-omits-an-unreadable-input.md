@@ -13,3 +13,6 @@
 **Cost.** Such a client cannot read its model or upload until the input is readable, or is lost and the command is repeated.
 
 **Tests.** `test_rollback_ends_with_the_unreadable_input`. The former test of the omission now runs on inexact copies, as `test_inexact_copy_ends_without_the_input_and_a_repetition_adds_it`.
+
+**A regression.** An independent tester (a model) then erased a neighbor of such a client, whose reads got 500. The rebuild took the client's own input for a reason to restore its profile, without having read the inputs. Only a rollback
+restores a profile now. The test is `test_erasure_rebuilds_a_copy_that_has_kept_an_unreadable_input`.

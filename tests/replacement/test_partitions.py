@@ -1,5 +1,7 @@
 """Partitions in the search and on a running cluster."""
 
+from unittest.mock import Mock
+
 import msgspec
 import numpy as np
 import pytest
@@ -10,6 +12,8 @@ from fedkin.attention.sketch import SKETCH_SIZE
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.replacement import PartitionUpdate
 from fedkin.protocol.schema import Schema
+from fedkin.server.replacement.copies import CopyPlan
+from fedkin.server.replacement.first_models import _replace_old_inputs
 from tests.http.raw_client import RawClient
 from tests.replacement.fleet import Fleet, list_input_ids
 from tests.replacement.test_repetition import restore_backup
@@ -105,3 +109,12 @@ def test_late_change_does_not_undo_a_later_one(cluster, name):
     with pytest.raises(InvalidRequestError, match="partition"):
         cluster.admin.enroll_clients(name, ["new"], partition="a/b")
     assert not cluster.admin.find_client(name, "new")
+
+
+@pytest.mark.parametrize(("partition_sequence", "expected_id"), [(1, 9), (2, 2)])
+def test_rebuilt_copy_takes_no_upload_from_another_partition(partition_sequence, expected_id):
+    first, old, latest = (Mock(upload_id=each, client_id="moved", sequence=2) for each in (1, 2, 9))
+    federation = Mock(clients={"moved": Mock(upload=latest, partition_sequence=partition_sequence)})
+    federation.retention.upload_horizon = 5
+    plan = _replace_old_inputs(federation, CopyPlan(Mock(), 1, Mock(), [first, old], [0.5, 0.5], True, False))
+    assert [each.upload_id for each in plan.inputs] == [1, expected_id]

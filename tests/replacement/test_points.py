@@ -8,8 +8,10 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from fedkin import Client, ConflictError, ExpiredError, ModelReplacedError, UnavailableError
+from fedkin.client.sync.uploader import Uploader
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
@@ -279,3 +281,54 @@ def test_refused_upload_without_a_base_version_stays_refused_after_a_read(cluste
     client.send("PUT", "/uploads/3", body).assert_error(400, "invalid_upload")
     client.send("PUT", "/uploads/3?return=model", body).assert_error(409, "model_replaced")
     assert client.send("PUT", "/uploads/3", create_body(4, size=4)).status == 200
+
+
+@pytest.mark.parametrize("event", ["next_upload", "empty_body", "other_header", "erasure"])
+def test_refused_upload_stays_refused_after_other_requests(cluster, name, event):
+    cluster.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(cluster, name, "store")
+    receipts = [client.send("PUT", f"/uploads/{each}", create_body(each, size=4)).json for each in (1, 2)]
+    cluster.admin.rollback_federation(name, confirm=name, to_round=receipts[0]["round_id"])
+    assert client.send("PUT", "/uploads/3?return=model", body := create_body(3, size=4)).status == 409
+    if event == "next_upload":
+        assert client.send("PUT", "/uploads/4", create_body(4, size=4)).status == 409
+    elif event == "empty_body":
+        assert client.send("PUT", "/uploads/3", headers={"Fedkin-Digest": "0" * 64}).status == 409
+    elif event == "other_header":
+        body = safetensors.numpy.save(create_parameters(3, size=4), metadata={"attempt": "2"})
+    else:
+        cluster.admin.erase_client(name, "store", confirm="store")
+        client.token = cluster.admin.rotate_client(name, "store").token
+    assert client.send("GET", "/model").status == 200
+    # The first request for a receipt gets the error that the library of 0.5.0 handles.
+    client.send("PUT", "/uploads/3", body).assert_error(409, "model_replaced", "new sequence")
+    client.send("PUT", "/uploads/3", body).assert_error(400, "invalid_upload")
+
+
+def test_refused_upload_is_applied_after_a_read_if_the_rollback_has_kept_the_model(cluster, name):
+    cluster.create_federation(name, create_parameters(size=4))
+    client, other = (RawClient.enroll(cluster, name, each) for each in ("store", "other"))
+    client.send("PUT", "/uploads/1?return=model", create_body(1, size=4))
+    round_id = cluster.admin.get_phase(name).round_id
+    other.send("PUT", "/uploads/1?return=model", create_body(9, size=4))
+    cluster.admin.rollback_federation(name, confirm=name, to_round=round_id)
+    assert client.send("PUT", "/uploads/2?return=model", body := create_body(2, size=4)).status == 409
+    assert client.send("GET", "/model").status == 200
+    assert client.send("PUT", "/uploads/2?return=model", body).status == 200
+
+
+def test_library_gets_the_same_error_after_a_lost_refusal(cluster, name, monkeypatch):
+    fleet = Fleet(cluster, name, 1)
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=0)
+    send_request = Uploader._send_request
+
+    async def send_twice(uploader, entry, request, returns_model):
+        with suppress(ModelReplacedError):
+            await uploader._reader.shapes.request_model(request, lambda response: response)
+        request.may_be_applied = True
+        return await send_request(uploader, entry, request, returns_model)
+
+    monkeypatch.setattr(Uploader, "_send_request", send_twice)
+    with pytest.raises(ModelReplacedError):
+        fleet.clients[0].upload(fleet.train(fleet.models[0]))

@@ -103,3 +103,16 @@ def test_move_waits_for_a_pending_rollback(tmp_path):
         move.result()
         fleet.admin = destination.admin
         assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def test_erasure_rebuilds_a_copy_that_has_kept_an_unreadable_input(tmp_path):
+    with create_cluster(marker := tmp_path / "marker", 1) as cluster:
+        fleet = Fleet(cluster, "chain", 4)
+        round_id = fleet.run_rounds(4)
+        assert "store-1" in list_input_ids(fleet.models[0])
+        fleet.run_rounds(2, is_corrupt=True)
+        roll_back_while_unreadable(fleet, marker, round_id)
+        cluster.admin.erase_client("chain", "store-1", confirm="store-1")
+        del fleet.clients[1]
+        assert list_input_ids(fleet.read_models()[0]) == {"store-0", "store-2", "store-3"}
+        fleet.run_rounds(1)

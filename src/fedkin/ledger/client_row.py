@@ -1,7 +1,7 @@
 """A client's state as objects: the form that backups, imports and readers use."""
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -189,6 +189,13 @@ class ClientQueries(CredentialFields):
             self.retired_token_prefixes = prefixes[-_MAX_RETIRED_TOKEN_COUNT:]  # type: ignore[misc]
 
 
+class RefusedUpload(NamedTuple):
+    sequence: int
+    digest: str
+    was_receipt_refused: bool
+    """Whether a request without `return=model` was among its attempts."""
+
+
 class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     client_id: str
     index: int
@@ -235,8 +242,8 @@ class ClientRow(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     """The earlier values of `base_version` since the last erasure."""
     partition_sequence: int = 0
     """The uploads up to this sequence are from an earlier partition, and are no neighbors."""
-    refused_upload: tuple[int, str] | None = None
-    """The sequence and the body's digest of the last replaced upload that stated no base version."""
+    refused_uploads: tuple[RefusedUpload, ...] = ()
+    """The last replaced uploads that stated no base version."""
 
     def remove_level_2_fields(self) -> "ClientRow":
         """Return the row as release 0.5.0 reads it."""

@@ -6,7 +6,7 @@ import msgspec
 
 from fedkin.attention.profiles import upgrade_profile
 from fedkin.attention.table import WRITE_LOCK
-from fedkin.ledger.client_row import ClientQueries, ClientRow, Model, RestoreMark, Upload
+from fedkin.ledger.client_row import ClientQueries, ClientRow, Model, RefusedUpload, RestoreMark, Upload
 from fedkin.ledger.client_table import (
     MODEL_OFFSET,
     ROW_BYTES,
@@ -67,7 +67,7 @@ class Client(msgspec.Struct, ClientQueries, array_like=True, gc=False):
     erasure_floor_version: int | None = None
     initial_versions: tuple[int, ...] = ()
     stored_partition_sequence: int = 0
-    refused_upload: tuple[int, str] | None = None
+    refused_uploads: tuple[RefusedUpload, ...] = ()
 
     credential_generation = _create_column("credential_generation")
     base_version = _create_column("base_version")

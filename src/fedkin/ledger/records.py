@@ -290,7 +290,7 @@ class ModelReadRecord(_Record, frozen=True):
 
 
 class RefusalRecord(_Record, frozen=True):
-    """From level 2, it sets `ClientRow.refused_upload`."""
+    """From level 2, it adds to `ClientRow.refused_uploads`."""
 
     federation: str
     history: HistoryKey
@@ -298,6 +298,7 @@ class RefusalRecord(_Record, frozen=True):
     credential_generation: Counter
     sequence: int
     digest: str
+    was_receipt_refused: bool = False
 
 
 class PartitionRecord(_Record, frozen=True):

@@ -247,6 +247,12 @@ class Uploader:
             if isinstance(error, ExpiredError) and is_retry:
                 return await self._resolve_expired_retry(entry, returns_model, error)
             raise
+        except InvalidUploadError as error:
+            # A node gives a repeated refusal this error, since releases up to 0.4.0 know no other final one.
+            may_be_replaced = request.base_version is None and request.may_be_applied and not returns_model
+            if may_be_replaced and (await self._reader.fetch_status()).rollback_version > entry.base_version:
+                raise ModelReplacedError(str(error)) from error
+            raise
 
     async def _send_request(self, entry: UploadEntry, request: Request, returns_model: bool) -> UploadResult:
         """The upload stays pending exactly as long as its outcome is unknown."""

@@ -50,7 +50,7 @@ def _refuse_erased_training(client: Client, floor: int | None, had_data: bool) -
         floor = client.version
     elif floor > client.version:  # The clock of the restore was behind.
         client.erasure_base_version, client.base_version = client.first_unerased_version, floor
-    client.erasure_floor_version, client.refused_upload = floor, None
+    client.erasure_floor_version = floor
     client.has_unread_rollback |= floor > 0
 
 

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from fedkin.attention.profiles import upgrade_profile
+from fedkin.ledger.client_row import RefusedUpload
 from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.packing import UPLOAD_STRUCT, unpack_upload
 from fedkin.ledger.records import (
@@ -33,6 +34,7 @@ from fedkin.protocol.transfer import UnixTime
 
 MAX_REPLACEMENT_COUNT = 16
 """A client keeps its first replacement, and the latest ones up to this number in all."""
+_MAX_REFUSED_COUNT = 16
 
 
 def apply_fence(state: LedgerState, changes: Changes, record: FenceRecord) -> Verdict:
@@ -161,7 +163,9 @@ def apply_refusal(state: LedgerState, changes: Changes, record: RefusalRecord) -
         return Verdict.NOT_ACTIVE
     if record.credential_generation != client.credential_generation:
         return Verdict.CREDENTIAL_CHANGED
-    client.refused_upload = record.sequence, record.digest
+    refused = RefusedUpload(record.sequence, record.digest, record.was_receipt_refused)
+    others = [each for each in client.refused_uploads if each[:2] != refused[:2]]
+    client.refused_uploads = *others[1 - _MAX_REFUSED_COUNT :], refused
     changes.mark_client_changed(federation, client, state.cluster.position)
     return Verdict.APPLIED
 

@@ -142,7 +142,7 @@ async def erase_clients(
     # The rows keep the times of their credentials, so that `resume` repeats the erasures.
     for client in (each for each in clients if each.client_id in erased_ids):
         clear_client_data(client)
-        client.erasure_floor_version = client.refused_upload = None
+        client.erasure_floor_version, client.refused_uploads = None, ()
     manifest.erasures |= dict.fromkeys(erased_ids, _ALL_ROWS)
     manifest.omissions = list_lost_changes(manifest, names, rows)
     has_new_erasures = bool(

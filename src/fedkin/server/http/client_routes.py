@@ -34,7 +34,7 @@ from fedkin.server.monitoring import metrics
 from fedkin.server.node import Node
 from fedkin.server.operations.models import ModelReply, create_initial_model
 from fedkin.server.state.authentication import Caller, get_client
-from fedkin.server.state.base_versions import check_base_version, check_earlier_refusal, record_refusal
+from fedkin.server.state.base_versions import check_base_version, check_refusals
 from fedkin.server.timeouts import MAX_RETRY_QUEUE_DELAY_S, UPLOAD_TIMEOUT_S
 
 CLIENT_PATH = "/v1/federations/{federation}/clients/{client_id}"
@@ -96,19 +96,19 @@ class ClientRoutes:
         has_base = "fedkin-base-version" in request.headers
         base_version = request.get_integer("fedkin-base-version", maximum=MAX_COUNTER) if has_base else None
         floor = min_version if "fedkin-min-version" in request.headers else MAX_COUNTER
+        context, returns_model = self._node.context, return_value == "model"
         try:
-            caller = await check_base_version(self._node.context, caller, sequence, base_version, floor)
+            caller = await check_base_version(context, caller, sequence, base_version, floor)
         except ModelReplacedError:
-            if not has_base and self._node.context.state.cluster.level >= 2:
+            if not has_base and context.state.cluster.level >= 2:
                 body = await self._receive_body(request, sequence, await self._load_base(request))
-                check_earlier_refusal(self._node.context, caller, sequence, body, return_value == "model")
-                await record_refusal(self._node.context, caller, sequence, body)
+                await check_refusals(context, caller, sequence, body, returns_model, is_replaced=True)
             raise
         with self._charge_quota(caller, sequence):
             base = await self._load_base(request)
             body = await self._receive_body(request, sequence, base)
             if not has_base:
-                check_earlier_refusal(self._node.context, caller, sequence, body, return_value == "model")
+                await check_refusals(context, caller, sequence, body, returns_model, is_replaced=False)
             start_time = time.monotonic()
             if return_value == "receipt":
                 response = self._create_receipt_response(

@@ -152,7 +152,8 @@ class ModelCopier:
         """Call `inspect_inputs` first for an own input. Raises `UnavailableError` or `UploadLostError`."""
         federation, client, source = self._runtime.federation, plan.client, plan.source
         indexes = [federation.clients[upload.client_id].index for upload in plan.inputs]
-        own_upload, profile = plan.own_upload, b""
+        # Only a rollback inspects its inputs. Any other copy's client has no profile, and gets none.
+        own_upload, profile = plan.own_upload if kind == "rollback" else None, b""
         for upload in plan.inputs if plan.needs_inputs else ():
             if plan.is_exact and upload.upload_id in self.overdue_ids:
                 own_upload = None  # Only its profile needs the input, so it is no neighbor until it uploads.

@@ -88,11 +88,10 @@ class FirstModels:
 
 def _replace_old_inputs(federation: Federation, plan: CopyPlan) -> CopyPlan:
     """Release the superseded uploads that only models retain. The first input gives the shape, and stays."""
-    inputs = plan.inputs[:1] + [
-        federation.clients[each.client_id].upload or each
-        if each.upload_id <= federation.retention.upload_horizon
-        else each
-        for each in plan.inputs[1:]
-    ]
+    inputs = plan.inputs[:1]
+    for each in plan.inputs[1:]:
+        latest = (owner := federation.clients[each.client_id]).upload
+        is_old = each.upload_id <= federation.retention.upload_horizon
+        inputs.append(latest if is_old and latest and latest.sequence > owner.partition_sequence else each)
     is_unchanged = [each.upload_id for each in inputs] == [each.upload_id for each in plan.inputs]
     return plan._replace(inputs=inputs, is_exact=plan.is_exact and is_unchanged)

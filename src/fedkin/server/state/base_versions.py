@@ -8,6 +8,7 @@ import time
 
 from msgspec.structs import replace
 
+from fedkin.ledger.client_row import RefusedUpload
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import ModelReadRecord, RefusalRecord
 from fedkin.ledger.sequences import contains_sequence
@@ -20,7 +21,8 @@ from fedkin.protocol.errors import (
     UnavailableError,
     UploadRefusedError,
 )
-from fedkin.protocol.schema import Buffer, compute_digest, view_bytes
+from fedkin.protocol.schema import Buffer, compute_digest
+from fedkin.server.runtime.offload import run_kernel
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.context import NodeContext
 
@@ -69,14 +71,45 @@ async def record_model_read(context: NodeContext, caller: Caller, client: Client
         raise UnavailableError(outcome.verdict.value)
 
 
-async def record_refusal(context: NodeContext, caller: Caller, sequence: int, body: Buffer) -> None:
-    """Call it for a replaced upload without a base version, which the next read would otherwise admit."""
+async def check_refusals(
+    context: NodeContext,
+    caller: Caller,
+    sequence: int,
+    body: Buffer,
+    returns_model: bool,
+    *,
+    is_replaced: bool,
+) -> None:
+    """Raise if an upload without a base version `is_replaced`, or has been refused before the client's read.
+
+    A client that does not know `ModelReplacedError` asks for the receipt of its pending upload before every
+    read. So the second such request gets `InvalidUploadError`, after which every client drops the upload.
+    """
+    client = get_client(context, caller)[1]
+    refusals = {each.digest: each for each in client.refused_uploads if each.sequence == sequence}
+    is_admitted = contains_sequence(client.used_sequences, sequence) or _has_kept_model(client, sequence)
+    if not is_replaced and (is_admitted or not refusals):
+        return
+    try:
+        digest = await run_kernel(len(body), lambda: compute_digest(caller.shapes.parse_body(body)[1]))
+    except InvalidUploadError:
+        digest = ""
+    if not (refusal := refusals.get(digest)) and not is_replaced:
+        return
+    error = _create_refusal(client, sequence)
+    if refusal and refusal.was_receipt_refused and not returns_model:
+        raise InvalidUploadError(str(error))
+    if digest and not (refusal and returns_model):
+        await _record_refusal(context, caller, RefusedUpload(sequence, digest, not returns_model))
+    raise error
+
+
+async def _record_refusal(context: NodeContext, caller: Caller, refused: RefusedUpload) -> None:
     runtime, client = get_client(context, caller)
     history, generation = runtime.federation.lifecycle.history_key, client.credential_generation
-    digest = compute_digest(view_bytes(body))
     try:
         outcome = await context.ledger.commit(
-            RefusalRecord(caller.federation, history, client.client_id, generation, sequence, digest)
+            RefusalRecord(caller.federation, history, client.client_id, generation, *refused)
         )
     except (OutcomeUnknownError, UnavailableError) as error:
         raise UploadRefusedError(str(error)) from error
@@ -84,30 +117,25 @@ async def record_refusal(context: NodeContext, caller: Caller, sequence: int, bo
         raise UploadRefusedError(outcome.verdict.value)
 
 
-def check_earlier_refusal(
-    context: NodeContext, caller: Caller, sequence: int, body: Buffer, returns_model: bool
-) -> None:
-    """Raise if `record_refusal` has recorded this upload.
-
-    A client that does not know `ModelReplacedError` asks for the receipt of its pending upload before every
-    read. Every client drops an upload after an `InvalidUploadError`.
-    """
-    client = get_client(context, caller)[1]
-    if (
-        (refused := client.refused_upload)
-        and refused[0] == sequence
-        and not contains_sequence(client.used_sequences, sequence)
-        and refused[1] == compute_digest(view_bytes(body))
-    ):
-        error = _create_refusal(client, sequence)
-        raise error if returns_model else InvalidUploadError(str(error))
+def _has_kept_model(client: Client, sequence: int) -> bool:
+    """Whether the last rollback has copied the model of the last sync, so a new training can be equal."""
+    if not client.replacements:
+        return False
+    *earlier, last = client.replacements
+    return (
+        (last.kind, last.is_exact, last.is_initial) == ("rollback", True, False)
+        and last.source_version + 1 == last.version == client.version
+        and all(each.sequence < last.sequence for each in earlier)
+        and sequence > client.highest_sequence
+    )
 
 
 def _create_refusal(client: Client, sequence: int) -> ModelReplacedError:
     cause = "an erasure" if client.first_valid_version == client.erasure_floor else "a rollback"
     return ModelReplacedError(
         f"{cause} has replaced the models of client {client.client_id!r} before version "
-        f"{client.first_valid_version}, so upload {sequence} is refused: train from the current model"
+        f"{client.first_valid_version}, so upload {sequence} is refused: train from the current model, "
+        "and use a new sequence"
     )
 
 
