@@ -7,9 +7,11 @@ failing over. After a move of the rehearsal, it was redirected to the other test
 
 **Cause.** The ledger kept only the names of deleted federations, so it could not tell a rehearsal's from a real one. And the redirect preceded the rehearsal's check of the token.
 
-**Fix.** From level 2 the ledger lists deleted rehearsals, whose names get 503 until an import reuses them. The token's check comes first. Answering 503 for every deleted
+**Fix.** From level 2 the ledger lists deleted copies, whose names get 503 until an import reuses them. The token's check comes first. Answering 503 for every deleted
 name would keep the clients of really deleted federations retrying forever.
 
-**Test.** `test_real_token_gets_no_final_answer_where_a_rehearsal_was` in `tests/transfer/test_rehearsals.py`.
+The first version listed only rehearsals. A tester then saw the same 401 from a former owner's deleted copy, so unresumed restores and copies without their chain count too.
 
-**Cost.** One list in the replicated state. A deleted rehearsal's test clients get 503 too.
+**Test.** `test_real_token_gets_no_final_answer_where_a_rehearsal_was` and `test_deleted_copy_gives_a_valid_token_no_final_answer` in `tests/transfer/test_rehearsals.py`.
+
+**Cost.** One list in the replicated state. A deleted rehearsal's test clients get 503 too, and so do the clients of a deleted federation whose backup was restored and deleted again.

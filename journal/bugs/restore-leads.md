@@ -13,3 +13,6 @@ Independent testers (models) reported these while they tested the fixes of 0.5.1
 | That copy cannot be deleted while the real cluster is silent | Intended: it may be the only one with the revocation. The refusal names `resume --rehearsal`, after which it can |
 | A backup of 0.4.0 that was resumed without an archive counts as a possible rehearsal after `archive set` | True, and safe: it serves, and the status names the two commands. The ledger does not record which release resumed it |
 | An erased client that had followed a move gets a retryable error instead of 401, once the destination is lost and the source restored | True, and harmless: it is refused either way. A 401 from its old address is also what an unrelated cluster there answers to a valid client whose destination is only down |
+| A second `resume --rehearsal` gives the rehearsal another origin, which ends its test tokens | Fixed. `test_second_resumption_of_a_rehearsal_keeps_its_test_tokens` |
+| `restore FILE --replace` during the backfill of the same file replaces nothing | Intended: it is the documented repetition of an interrupted restore, and must not delete the uploads since `resume` |
+| Without an archive, a file from before a move needs `--take-over` in the destination | Safe: nothing there records that the source has given it up |

@@ -11,6 +11,7 @@ from tests.archive.clusters import (
     get_phase,
     kill_nodes,
     send_admin_request,
+    start_nodes,
     sync_client,
     unmount_archive,
 )
@@ -140,3 +141,25 @@ def test_own_outdated_chain_does_not_hide_the_owner_of_a_backup(tmp_path):
         assert "--take-over" in run_command(first, *resumption, exit_code=1)
         run_command(first, *resumption, "--take-over")
         assert get_phase(first)["settings"]["neighbor_count"] == 7
+
+
+def test_restore_in_a_fenced_owner_deletes_no_upload_that_only_it_has(tmp_path):
+    archive, mount = tmp_path / "archive", tmp_path / "mount"
+    archive.mkdir()
+    mount.symlink_to(archive)
+    restore = "federation", "restore", "--from-archive", "chain"
+    with LocalCluster(1, archive=mount, node_settings=SETTINGS) as owner:
+        client, _ = create_federation(owner)
+        wait_for_backup(owner)
+        mount.unlink()
+        assert sync_client(client, 2).status == 200
+        kill_nodes(owner)
+        with LocalCluster(1, archive=archive, node_settings=SETTINGS) as successor:
+            run_command(successor, *restore)
+            run_command(successor, *RESUME, "--take-over")
+            wait_for_backup(successor)
+        mount.symlink_to(archive)
+        start_nodes(owner)
+        assert "only this copy has" in run_command(owner, *restore, "--replace", exit_code=1)
+        run_command(owner, "federation", "backup", "chain", tmp_path / "backup")
+        run_command(owner, *restore, "--replace")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedkin.client import transfer
 from fedkin.protocol.transfer import PageRows
 from fedkin.testing import LocalCluster
+from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient
 from tests.transfer.backups import WORKLOAD, create_history, rewrite_backup
 from tests.transfer.commands import (
@@ -224,3 +225,28 @@ def test_rehearsal_repeats_an_erasure_and_its_own_ends_a_test_token(first, secon
     assert get_statuses(second, test_token) == (200, 410)
     second.admin.erase_client(name, "c", confirm="c")
     assert get_statuses(second, test_token) == (503, 410)
+
+
+def test_deleted_copy_gives_a_valid_token_no_final_answer(first, second, replacement, name, path):
+    token = first.admin.rotate_client(name, "c").token
+    suspend_federation(first, name)
+    for cluster in second, replacement:
+        transfer.restore_federation(cluster.admin, path)
+    resume_federation(second, name)
+    wait_until(lambda: first.admin.get_phase(name).archive_state == "unowned", "the chain is lost")
+    for cluster, expected_status in (first, 503), (replacement, 503), (second, 401):
+        cluster.admin.delete_federation(name, confirm=name)
+        assert (
+            RawClient(cluster, token, f"/v1/federations/{name}/clients/c").send("GET").status
+            == expected_status
+        )
+
+
+def test_second_resumption_of_a_rehearsal_keeps_its_test_tokens(second, name, path):
+    rehearse_restore(second, name, path)
+    client = RawClient(
+        second, second.admin.rotate_client(name, "c").token, f"/v1/federations/{name}/clients/c"
+    )
+    suspend_federation(second, name)
+    resume_federation(second, name, "--rehearsal")
+    assert client.send("GET", "/model").status == 200

@@ -355,7 +355,7 @@ class ClusterState(msgspec.Struct):
     """Both are those of the last resize's target, even if it was cancelled."""
     level: int = 1
     """See `fedkin.ledger.levels`. A cluster begins at the level of its first entry."""
-    deleted_rehearsals: list[str] = []
+    deleted_copies: list[str] = []
     """Those of `deleted_federations` whose real federation may serve elsewhere. Empty before level 2."""
 
     def __post_init__(self) -> None:

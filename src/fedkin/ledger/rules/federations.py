@@ -151,6 +151,7 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
         return Verdict.CREDENTIAL_CHANGED
     if record.creation_attempt_id and record.creation_attempt_id not in state.cluster.initial_chunks:
         return Verdict.ATTEMPT_EXPIRED
+    is_copy = _is_copy(state, federation)
     chains.end_chain(state, federation, "suspended" if record.creation_attempt_id else "deleted")
     state.remove_federation(federation)
     cluster = state.cluster
@@ -161,7 +162,15 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     if record.expected_phase == "importing" and progress and not progress.is_copied:
         cluster.abandoned_imports[record.federation] = progress.source_id
     cluster.deleted_federations.append(record.federation)
-    if federation.lifecycle.is_rehearsal and cluster.level >= 2:
-        cluster.deleted_rehearsals.append(record.federation)
+    if is_copy and cluster.level >= 2:
+        cluster.deleted_copies.append(record.federation)
     cluster.expiry_scans.pop(record.federation, None)
     return Verdict.APPLIED
+
+
+def _is_copy(state: LedgerState, federation: Federation) -> bool:
+    """Whether it is a rehearsal, a restore that was never resumed, or has lost its chain to another owner."""
+    current = federation.lifecycle
+    is_unresumed = current.imported and current.generation == 1
+    is_unowned = state.cluster.archive.archive_id and not current.chain
+    return current.is_rehearsal or (current.phase == "suspended" and bool(is_unresumed or is_unowned))

@@ -45,7 +45,7 @@ def start_import(state: LedgerState, changes: Changes, federation: Federation, s
     cluster = state.cluster
     if federation.name in cluster.deleted_federations:
         cluster.deleted_federations.remove(federation.name)
-        cluster.deleted_rehearsals = [each for each in cluster.deleted_rehearsals if each != federation.name]
+        cluster.deleted_copies = [each for each in cluster.deleted_copies if each != federation.name]
         cluster.erasure_count += 1  # Nodes purge their files when the sum of both counts changes.
     cluster.newest_uploads.pop(federation.name, None)
     changes.start_import(federation.name)

@@ -10,7 +10,7 @@ from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
 from fedkin.protocol.errors import ConflictError, NotFoundError
-from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportSummary, Omission
+from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportSummary, Omission, get_cluster_id
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, list_backups
 from fedkin.server.backup.formats import BackupId, Manifest, get_object_number
@@ -137,6 +137,9 @@ class RestoreStarter:
         name, chain = federation.name, federation.lifecycle.chain
         if (lag_s := self._node.archive.backup_lags.update_lags().get(name, 0.0)) > MAX_BACKUP_LAG_S:
             raise _create_refusal(name, f"its backup lacks the last {lag_s:.0f} s")
+        if self._has_only_copy_of_uploads(federation, manifest):
+            cause = "only this copy has its last uploads: first run 'fedkin federation backup' here"
+            raise _create_refusal(name, cause)
         if not chain:
             return
         is_earlier = backup_id.origin_id == chain.origin_id and backup_id.claim_index < chain.first_index
@@ -153,6 +156,17 @@ class RestoreStarter:
         is_old = time.time() - progress.time_s > MAX_BACKUP_LAG_S
         if backup_id.claim_index == chain.first_index and is_behind and is_old:
             raise _create_refusal(name, f"its backup lacks the manifest {progress.manifest_name}")
+
+    def _has_only_copy_of_uploads(self, federation: Federation, manifest: Manifest) -> bool:
+        """Whether another owner has ended its continuous backup, and no file has the uploads since then."""
+        lifecycle, uploads = federation.lifecycle, federation.table.columns["upload"]
+        _, last_upload_id, _ = lifecycle.last_backup or (0, 0, 0)
+        if get_cluster_id(manifest.history_id) == self._context.config.cluster_id:
+            last_upload_id = max(last_upload_id, manifest.cursor.upload_id)  # It is ahead after a rollback.
+        is_later = (uploads["upload_id"] > last_upload_id) & (
+            uploads["received_at_s"] > lifecycle.backup_time_s
+        )
+        return lifecycle.is_fenced and bool((is_later & (uploads["federation_id"] != 0)).any())
 
     def _has_same_uploads(self, federation: Federation, backup_id: BackupId, manifest: Manifest) -> bool:
         """Equal counts prove it only if `federation` has written that backup, or was restored from it."""

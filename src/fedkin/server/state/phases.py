@@ -63,8 +63,8 @@ def check_not_restoring(state: LedgerState, name: str, replaces_cluster: bool) -
     if federation := state.federations.get(name):
         if federation.lifecycle.phase in ("importing", "suspended"):
             check_active(federation)
-    elif name in state.cluster.deleted_rehearsals:
-        raise UploadRefusedError(f"federation {name!r} was only a rehearsal here, which is deleted")
+    elif name in state.cluster.deleted_copies:
+        raise UploadRefusedError(f"federation {name!r} had only a copy or rehearsal here, which is deleted")
     elif name in state.cluster.abandoned_imports:
         raise UploadRefusedError(f"the move or restore of federation {name!r} to this cluster was cancelled")
     elif replaces_cluster and name not in state.cluster.deleted_federations:

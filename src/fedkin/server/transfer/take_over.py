@@ -218,6 +218,7 @@ class TakeOverService:
         if is_real and (archiver := self._node.archive.archiver):
             await self._claim_chain(archiver, name, origin_id, plan.record_count, precondition)
         lifecycle = self._get_suspended_federation(name, precondition).lifecycle
+        starts_rehearsal = request.is_rehearsal and not lifecycle.is_rehearsal
         floor = max(_compute_floor(plan), request.min_counter_floor, lifecycle.history_start_ms + 1)
         await self._node.admin.commit_record(
             PhaseRecord(
@@ -227,7 +228,7 @@ class TakeOverService:
                 None,
                 floor,
                 history=lifecycle.history_key,
-                rehearsal_origin_id=create_rehearsal_origin_id(federation) if request.is_rehearsal else "",
+                rehearsal_origin_id=create_rehearsal_origin_id(federation) if starts_rehearsal else "",
             )
         )
 

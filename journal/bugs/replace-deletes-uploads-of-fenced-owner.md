@@ -1,0 +1,15 @@
+# A restore in a fenced owner deletes the uploads that only it has
+
+**Found by** an independent tester (a model) who ran an operator's procedures, by reading.
+
+**Symptom.** An owner had acknowledged uploads while it could not reach the archive, and another cluster took over. `restore --from-archive --replace` in the first, which a failback
+needs, deleted those uploads without a word, however many there were.
+
+**Cause.** The check before `--replace` uses the backup's lag, which a federation without a chain does not have.
+
+**Fix.** It is refused if a fenced copy has a latest upload that is later than both its continuous backup and its last backup file. So `federation backup` ends the refusal.
+Rolled-back disks are not refused, since the cluster's own later backup has their uploads.
+
+**Test.** `test_restore_in_a_fenced_owner_deletes_no_upload_that_only_it_has` in `tests/transfer/test_outdated_copies.py`.
+
+**Cost.** Most failbacks after the loss of a busy site need that file, or `--accept-missing`.
