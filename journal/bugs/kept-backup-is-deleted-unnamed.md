@@ -13,3 +13,6 @@
 **Left.** The time counts from the start of the current backup, so each `resume` extends it. No clock spans two clusters, and the error keeps data.
 
 **Test.** `test_status_names_a_kept_backup_until_the_longer_retention_has_passed` in `tests/archive/test_kept_backups.py`.
+
+**A bug in this fix.** An independent tester (a model) who read this fix kept two backups, and both lines printed the command for the newer one. Each now has as many `--previous` as its rank.
+`test_status_gives_each_kept_backup_its_own_command` shows it.

@@ -11,3 +11,11 @@
 **Cost.** The command lasts as long as that backup takes, while the destination serves. It fails if that archive has failed for 60 s. The first version also failed during the outage of a shared archive, which an existing test allows, so that case does not wait.
 
 **Test.** `test_source_of_a_move_stays_until_the_destination_has_a_complete_backup` in `tests/archive/test_successive_backups.py`.
+
+**Bugs in this fix.** An independent tester (a model) who read this fix found three.
+
+| Bug | Fix | Test |
+|---|---|---|
+| The move waited forever while a node of 0.5.0 wrote the destination's backup, since its manifests are never verified | They count as complete until all nodes are upgraded | `test_unverified_backup_is_complete_while_a_previous_release_may_write_it` |
+| An outage of the destination's own archive passed for that of a shared one, if both had one path | The source must report an error too | `test_move_fails_if_only_the_archive_of_the_destination_does` |
+| Without syncs the lag stayed 0, so the command never failed | It measures the errors' duration itself | The same |

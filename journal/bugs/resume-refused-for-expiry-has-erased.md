@@ -11,3 +11,7 @@
 **Cost.** Each repeated rollback is planned once more. An expired input of a client that `resume` would erase now needs `--allow-expired` too.
 
 **Test.** `test_resume_that_expired_inputs_refuse_repeats_no_erasure`.
+
+**A bug in this fix.** An independent tester (a model) who read this fix found two valid resumptions that the early plan refused. It counted the expired input of a client whose erasure was still to be repeated,
+and took a large listed rollback for one of all clients while a later client was missing. It now ignores the clients that will change, and a rollback whose order is not known yet. The later check
+still has those cases. `test_expired_inputs_that_the_repeated_rollback_does_not_need_refuse_no_resume` in `tests/replacement/test_repetition.py` shows both.

@@ -13,3 +13,7 @@
 **Cost.** About 15 s of retries for each unreadable object, by their delays.
 
 **Test.** `test_restore_with_accept_missing_omits_an_unreadable_object` and `test_backfill_waits_for_an_unreadable_object_until_the_operator_accepts_its_loss` in `tests/archive/test_damaged_restores.py`.
+
+**A bug in this fix.** An independent tester (a model) who read this fix repeated a command with `--replace`, and added `--accept-missing` as advised. That deleted the serving federation with its new uploads.
+It is now refused while that federation serves and its restore runs, and a repetition with `--previous` records the statement.
+`test_backfill_waits_for_an_unreadable_object_until_the_operator_accepts_its_loss` has the refusal.

@@ -100,6 +100,7 @@ def test_backfill_waits_for_an_unreadable_object_until_the_operator_accepts_its_
         restore_from_archive(cluster.admin, "chain")
         resume_federation(cluster, "chain")
         wait_for_error(path.name)
+        assert "without --replace" in restore_archive(cluster, "--replace", "--accept-missing", exit_code=1)
         with unmount_archive(cluster):  # An outage of the whole archive is no reason to omit an object.
             assert send_admin_request(cluster, "PUT", "/archive-restore?accepts_missing=1").status == 204
             wait_for_error("chain: cannot")

@@ -19,6 +19,7 @@ from tests.archive.test_damaged_restores import has_logged, keep_backup, sync_in
 from tests.archive.test_sparse_upload_ids import create_limited_cluster
 from tests.archive.test_successive_backups import count_backups, wait_for_incomplete_backup
 from tests.http.raw_client import RawClient, create_body
+from tests.transfer import commands
 from tests.transfer.commands import resume_federation, run_command
 
 # The deletion job and the status see a ledger time that is ahead by the days in the file `days`.
@@ -188,3 +189,14 @@ def test_erased_client_without_an_upload_keeps_its_first_sequence(tmp_path):
         assert client.send("GET", "/models/1/lineage").status == 410
         assert client.send("GET", "/model").status == 200
         assert client.send("PUT", "/uploads/1?return=model", create_body(1, 4)).status == 200
+
+
+def test_status_gives_each_kept_backup_its_own_command(tmp_path):
+    with create_cluster(tmp_path / "archive") as cluster:
+        fleet = keep_backup(cluster, tmp_path / "file")
+        sync_in_steps(cluster, fleet, "b")
+        restore_file(cluster, tmp_path / "file")
+        wait_until(lambda: len(get_cluster_status(cluster)["archive"]["kept_backups"]) == 2, "both are kept")
+        lines = [each for each in commands.get_status(cluster).splitlines() if each.startswith("KEPT")]
+        lines.sort(key=lambda each: each.partition("previous backup")[2])
+        assert [each.count("--previous") for each in lines] == [2, 1]

@@ -6,11 +6,12 @@ from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedkin.client import transfer
 from fedkin.client.admin.audit import audit_uploads
 from fedkin.cluster.local.node_process import wait_until
-from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.errors import ConflictError, UnavailableError
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import get_cluster_status, kill_nodes, send_admin_request
 from tests.archive.test_continuous_backup import (
@@ -218,3 +219,28 @@ def test_source_of_a_move_stays_until_the_destination_has_a_complete_backup(tmp_
     with restore_archive(other_archive) as restored:
         wait_for_backfill(restored)
         assert read_history(restored, clients, sync_count=SYNC_COUNT) == expected
+
+
+def test_move_fails_if_only_the_archive_of_the_destination_does(tmp_path, monkeypatch):
+    """Both sites name their own archives by one URL."""
+
+    def fail_archive(text):
+        if "continuous backup" in text:
+            other_archive.rename(tmp_path / "unmounted")
+
+    def get_status_with_other_url():
+        status = type(source.admin).get_cluster_status(source.admin)
+        return replace(status, archive=replace(status.archive, url=str(other_archive)))
+
+    monkeypatch.setattr("fedkin.client.transfer.source_backup.MAX_BACKUP_LAG_S", 3)
+    (other_archive := tmp_path / "other").mkdir()
+    with start_site(tmp_path / "archive") as source, start_site(other_archive) as destination:
+        create_long_history(source, "chain", SYNC_COUNT)
+        monkeypatch.setattr(source.admin, "get_cluster_status", get_status_with_other_url)
+        (other_archive / "stall").touch()
+        with pytest.raises(UnavailableError, match="cannot back it up"):
+            transfer.move_federation(
+                source.admin, destination.admin, "chain", destination.endpoints, None, fail_archive
+            )
+        with pytest.raises(ConflictError):
+            source.admin.delete_federation("chain", confirm="chain")

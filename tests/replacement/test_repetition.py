@@ -18,6 +18,9 @@ from fedkin.server.replacement import scopes
 from fedkin.server.replacement.repetition import assign_clients
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
+from tests.archive import clusters
+from tests.http.raw_client import create_body
+from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.replacement.fleet import Fleet, list_contents, list_refusals
 from tests.transfer.commands import resume_federation, run_command, suspend_federation
 
@@ -149,6 +152,49 @@ def test_resume_that_expired_inputs_refuse_repeats_no_erasure(cluster, name, tmp
     fleet.roll_back(to_round=round_id, allow_expired=True)
     resume_federation(cluster, name)
     assert cluster.admin.find_client(name, "store-2").erased_sequence
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+@pytest.mark.parametrize("change", ["erasure", "enrollment"])
+def test_expired_inputs_that_the_repeated_rollback_does_not_need_refuse_no_resume(
+    change, has_archive, tmp_path
+):
+    """Only store-0 has an upload before the point. The rollback follows its erasure, or does not list it."""
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        fleet, admin = Fleet(cluster, "chain", 2, upload_retention_s=0), cluster.admin
+        listed_ids = ["store-1", *(f"idle-{index}" for index in range(1000))]
+        admin.enroll_clients("chain", listed_ids[1:])
+        round_id = fleet.run_rounds(1, indexes=[0])
+        fleet.run_rounds(2)
+        wait_until(lambda: admin.plan_rollback("chain", to_round=round_id).expired_ids, "the input expires")
+        admin.update_settings("chain", {"upload_retention_s": 3600})
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "backup")
+        if change == "erasure":
+            admin.erase_client("chain", "store-0", confirm="store-0")
+        else:
+            admin.enroll_clients("chain", ["new"])
+        fleet.roll_back(to_round=round_id, client_ids=listed_ids if change == "enrollment" else None)
+        restore_backup(cluster, "chain", tmp_path / "backup", *["--trust-credentials"] * (not has_archive))
+        assert not fleet.clients[1].get_model().lineage
+
+
+@mark_known_issue("a logged version above the suspended copy's cannot be its floor")
+def test_failback_keeps_the_training_after_a_rollback_in_the_other_cluster(tmp_path):
+    with LocalCluster(1) as first, LocalCluster(1, archive=first.archive) as second:
+        client, _ = clusters.create_federation(first)
+        suspend_federation(first, "chain")
+        run_command(first, "federation", "backup", "chain", tmp_path / "backup")
+        restore_backup(second, "chain", tmp_path / "backup")
+        client.cluster, round_id = second, second.admin.get_phase("chain").round_id
+        assert clusters.sync_client(client, 2).status == 200
+        second.admin.rollback_federation("chain", confirm="chain", to_round=round_id)
+        headers = {"Fedkin-Base-Version": client.send("GET", "/model").headers["Fedkin-Version"]}
+        suspend_federation(second, "chain")
+        resume_federation(first, "chain", "--keep-training", "--accept-missing")
+        client.cluster = first
+        status = client.send("PUT", "/uploads/3", create_body(3, size=4), headers).status
+        assert status in (200, 409)
+        check_behavior(status == 200, "the training from after the rollback is refused")
 
 
 DELAYED_REPETITION_SCRIPT = """

@@ -1,13 +1,19 @@
 """This release's commands work on nodes of release 0.5.0, or say which option needs the upgrade."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from faults.next_release import get_release_path
 from faults.previous_release import PREVIOUS_RELEASE_OFFSET, has_previous_release, install_previous_release
 from faults.runner import LAUNCHER
+from fedkin.ledger.archive_state import Chain
+from fedkin.protocol.archive import BackupProgress
+from fedkin.server.archive.backup_lag import BackupLags
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import create_federation, get_read_status
 from tests.archive.test_continuous_backup import SETTINGS, wait_for_backup
+from tests.ledger.records import LedgerDriver
 from tests.transfer.commands import run_command
 from tests.transfer.test_statements import RESUME
 
@@ -27,3 +33,16 @@ def test_restore_and_resume_work_before_the_nodes_are_upgraded():
         assert "needs release 0.5.1" in run_command(cluster, *RESUME, "--discard-training", exit_code=1)
         run_command(cluster, *RESUME, "--take-over", "--keep-training", "--accept-missing")
         assert [get_read_status(cluster, each) for each in clients] == [200, 401]
+
+
+@pytest.mark.parametrize("max_levels, expected_names", [((2, 1, 2), []), ((2, 2, 2), ["f"])])
+def test_unverified_backup_is_complete_while_a_previous_release_may_write_it(max_levels, expected_names):
+    """Otherwise a move into that cluster would wait forever."""
+    state = LedgerDriver(3).machine.state
+    for node, max_level in zip(state.cluster.nodes, max_levels, strict=True):
+        node.max_level = max_level
+    progress = BackupProgress("000000000001.0123456789abcdef.manifest", 0.0, (1,), is_complete=True)
+    state.federations["f"].lifecycle.chain = Chain(0, 1, False, "nonce", backup=progress)
+    lags = BackupLags(Mock(state=state, config=Mock(archive_interval_s=2.0)))
+    lags.update_lags()
+    assert lags.list_incomplete_names() == expected_names

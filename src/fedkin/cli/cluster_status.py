@@ -211,10 +211,14 @@ def _print_archive_status(archive: ArchiveStatus | None, has_quorum: bool) -> No
             f"The old uploads and history are not backed up yet: {', '.join(archive.incomplete_backups)}."
         )
     for kept in archive.kept_backups:
+        count = sum(
+            each.federation == kept.federation and each.directory >= kept.directory
+            for each in archive.kept_backups
+        )
         click.echo(
             f"KEPT for {max(0, kept.remaining_s) / 86_400:.1f} more days: the previous backup "
             f"{kept.directory} may have uploads that {kept.federation} lacks. To restore it, run 'fedkin "
-            f"federation restore --from-archive {kept.federation} --previous'."
+            f"federation restore --from-archive {kept.federation}{' --previous' * count}' in another cluster."
         )
 
 

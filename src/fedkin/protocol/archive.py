@@ -219,6 +219,8 @@ class TakeOverRequest(Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     """Those that the sender knows of. The plan's outrank them."""
     is_dry_run: bool = False
     """Only check the request, and change nothing."""
+    pending_client_ids: list[str] = []
+    """For a dry run, the clients whose changes the sender will repeat before the real request."""
 
 
 class TakeOverResult(Struct, frozen=True):

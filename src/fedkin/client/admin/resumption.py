@@ -192,7 +192,11 @@ class Resumption(SuspendedCopy):
         if request.later_settings:
             self.admin.check_upgraded_nodes("the repetition of saved settings")
         if missing.local_states and self.admin.has_upgraded_nodes():
-            self.admin.take_over_federation(self.name, replace(request, is_dry_run=True))
+            request = replace(request, is_dry_run=True, pending_client_ids=list(missing.local_states))
+            if len(request.pending_client_ids) > MAX_CREDENTIAL_COUNT:  # No rollback can be planned then.
+                rollback_log = [replace(each, allows_expired=True) for each in request.rollback_log]
+                request = replace(request, pending_client_ids=[], rollback_log=rollback_log)
+            self.admin.take_over_federation(self.name, request)
 
     def _repeat_local_changes(self, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""

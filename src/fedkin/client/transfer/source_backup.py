@@ -32,17 +32,21 @@ def wait_for_destination_backup(
     source: AdminClient, destination: AdminClient, name: str, on_progress: ProgressCallback
 ) -> None:
     """With another archive, which can have the same URL, the deletion of the source deletes its backup."""
-    if not (source_archive := source.get_cluster_status().archive):
+    if not source.get_cluster_status().archive:
         return
+    working_at = time.monotonic()
     for attempt_index in itertools.count():
         destination.get_phase(name)  # Unlike the status, it is linearizable.
         archive = destination.get_cluster_status().archive
         if not archive or name not in archive.incomplete_backups:
             return
-        if archive.errors and archive.url == source_archive.url:  # A shared archive's outage blocks no move.
-            return
+        source_archive = source.get_cluster_status().archive if archive.errors else None
+        if source_archive and source_archive.errors and source_archive.url == archive.url:
+            return  # A shared archive's outage blocks no move.
         errors = [*archive.errors.values(), *archive.backup_errors.values()]
-        if errors and archive.backup_lags_s.get(name, 0.0) > MAX_BACKUP_LAG_S:
+        if not errors:
+            working_at = time.monotonic()
+        elif time.monotonic() - working_at > MAX_BACKUP_LAG_S:
             raise UnavailableError(
                 f"the destination serves federation {name!r}, but cannot back it up: {errors[0]}. Repair "
                 "its archive, and repeat the command"

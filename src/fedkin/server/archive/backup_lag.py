@@ -47,6 +47,10 @@ def _estimate_lag_s(state: LedgerState, federation: Federation) -> float:
     return find_age(list_position_ages(state.cluster), lifecycle.changed_position)
 
 
+def _has_earlier_release(state: LedgerState) -> bool:
+    return any(each.max_level < 2 for each in state.cluster.nodes[: state.cluster.node_count])
+
+
 class BackupLags:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
@@ -58,9 +62,7 @@ class BackupLags:
     def update_lags(self) -> dict[str, float]:
         """Return by federation an upper bound on the age of the oldest change that its backup lacks."""
         state, now_s, times_s = self._context.state, time.time(), {}
-        has_earlier_release = any(
-            each.max_level < 2 for each in state.cluster.nodes[: state.cluster.node_count]
-        )
+        has_earlier_release = _has_earlier_release(state)
         for name, federation in state.federations.items():
             lifecycle = federation.lifecycle
             if not (lifecycle.needs_chain or get_backup_chain(state, federation)):
@@ -96,8 +98,14 @@ class BackupLags:
         chains = {
             name: each.lifecycle.chain for name, each in federations.items() if name in self._current_times_s
         }
+        may_be_unverified = _has_earlier_release(self._context.state)  # Such a writer verifies no manifest.
         return sorted(
             name
             for name, each in chains.items()
-            if not (each and each.backup and each.backup.is_complete and each.backup.is_verified)
+            if not (
+                each
+                and each.backup
+                and each.backup.is_complete
+                and (each.backup.is_verified or may_be_unverified)
+            )
         )

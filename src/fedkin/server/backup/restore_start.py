@@ -54,7 +54,18 @@ class RestoreStarter:
         """
         await self._node.admin.wait_until_current()
         old = self._context.state.federations.get(name)
-        is_resumed = old and old.lifecycle.generation > 1 and not (replaced_history_id or skipped_count)
+        if (
+            old
+            and replaced_history_id
+            and accepts_missing
+            and old.lifecycle.needs_chain
+            and find_restored_backup(old)
+        ):
+            raise ConflictError(
+                f"federation {name!r} serves, and its restore is still running. To leave an unreadable "
+                "object out, repeat this without --replace. To delete its new uploads, 'suspend' it first"
+            )
+        is_resumed = old and old.lifecycle.generation > 1 and not replaced_history_id
         if accepts_missing and is_resumed and await self._record_accept_missing(name):
             return True
         directory, manifest = await self._find_backup(name, origin_id, skipped_count, accepts_missing)

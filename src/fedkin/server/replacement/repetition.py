@@ -5,7 +5,7 @@ import functools
 import math
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 
 import numpy as np
 from numpy.typing import NDArray
@@ -48,8 +48,12 @@ class RollbackRepeater:
         archived_logs: list[list[LoggedRollback]],
         request: TakeOverRequest,
         precondition: Precondition,
+        changed_ids: Set[str],
     ) -> None:
-        """Raise, before anything is changed, what `prepare_models` would for the present clients."""
+        """Raise, before anything is changed, what `prepare_models` would for the present clients.
+
+        `changed_ids` will be added, or get another credential or partition, before that call.
+        """
         if not request.is_dry_run:  # Its sender has not added the clients that a mask can have.
             _check_log(federation, request.rollback_log)
         logs = [*archived_logs, request.rollback_log]
@@ -63,11 +67,14 @@ class RollbackRepeater:
         if federation.lifecycle.pending_rollback:
             return
         for rollback, target, clients in self._plan_steps(federation, missing, request)[0]:
-            if target and clients:
-                plan = await self._rollbacks.plan_rollback(
-                    federation.name, _select_clients(target, clients), precondition
-                )
-                if plan.expired_ids and not rollback.allows_expired:
+            has_scope = changed_ids <= federation.clients.keys() or scopes.has_known_order(
+                federation, rollback
+            )
+            if target and clients and has_scope and not rollback.allows_expired:
+                target = _select_clients(target, clients)
+                if await self._rollbacks.has_expired_inputs(
+                    federation.name, target, precondition, changed_ids
+                ):
                     raise _create_expiry_error(federation.name)
 
     async def prepare_models(

@@ -1,7 +1,7 @@
 """Plans and starts a rollback. `fedkin.server.replacement.driver` completes it."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -75,6 +75,25 @@ class RollbackService:
         async with self._lock:
             federation = await self._admin.read_changeable_federation(name, precondition)
             return (await self._create_plan(federation, target))[0]
+
+    async def has_expired_inputs(
+        self, name: str, target: RollbackTarget, precondition: Precondition, changed_ids: Set[str]
+    ) -> bool:
+        """Whether the rollback lacks an input, whatever happens to the clients `changed_ids` before it."""
+        async with self._lock:
+            federation = await self._admin.read_changeable_federation(name, precondition)
+            plan, point, _ = await self._create_plan(federation, target)
+            if not (plan.expired_ids and changed_ids):
+                return bool(plan.expired_ids)
+            clients = [federation.clients[each] for each in plan.expired_ids if each not in changed_ids]
+            sources, uploads = await load_sources(self._context, federation, point, clients)
+        uploads = {
+            key: each
+            for key, each in uploads.items()
+            if each.client_id not in changed_ids
+            and each.sequence > federation.clients[each.client_id].erased_sequence
+        }
+        return bool(_list_expired_ids(federation, sources, uploads))
 
     async def start_rollback(
         self, name: str, request: RollbackRequest, precondition: Precondition, *, is_repeated: bool = False

@@ -102,6 +102,11 @@ def find_versions(federation: Federation, rollback: LoggedRollback) -> dict[int,
     }
 
 
+def has_known_order(federation: Federation, rollback: LoggedRollback) -> bool:
+    """Otherwise `select_clients` covers all, and may cover fewer once the later clients are added."""
+    return _match_clients(federation, rollback) is not None
+
+
 def _match_clients(federation: Federation, rollback: LoggedRollback) -> dict[int, int] | None:
     """Return by index each covered client's offset among those of the mask, or None in another order."""
     (mask, scope), clients = decode_scope(rollback), federation.clients_by_index

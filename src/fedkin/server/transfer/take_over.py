@@ -200,7 +200,11 @@ class TakeOverService:
         archived_logs = (
             await read_archived_logs(archiver.objects, federation, head) if archiver and head else []
         )
-        await self._repeater.check_request(federation, archived_logs, request, precondition)
+        changed_ids = {*request.pending_client_ids, *plan.changes}
+        changed_ids.update(
+            key for key, each in states.items() if each.partition != federation.get_credential(key).partition
+        )
+        await self._repeater.check_request(federation, archived_logs, request, precondition, changed_ids)
         if request.is_dry_run:
             return
         if later_settings != settings:  # It comes first, since a partition change raises the generation too.
