@@ -6,12 +6,4 @@
 | Clones from the middle of a resize connect to the real cluster | They do. In a run from three to five nodes they copied its ledger, and then exited with `another machine has taken over`. The real nodes logged nothing and kept serving. The manual now excludes such clones |
 | `cluster move`, `renew` and `archive set` skip the new machines of a running resize | They edit files without a quorum, and cannot tell a running resize from a cancelled one. New machines have new certificates, and a missing archive shows in the status. The manual states the order |
 | A copy of the history needs hard links, and servers that share an archive need one user id | Both are requirements, which the manual now states |
-
-These rows left the known issues, because they are stated limits:
-
-| Limit | Reason | Page |
-|---|---|---|
-| Two full disks of three block a replacement | That is more than a minority of failed nodes | [resize.md](../../docs/resize.md#steps) |
-| Nodes do not update `node.toml`, and an offline client needs one address that stays | Neither an empty disk nor an offline client can learn of a resize from anything else | [resize.md](../../docs/resize.md#clients) |
-| An upgrade from 0.4.0 stops all nodes; a later disk can block a majority of copies from 0.3.0; a gap from before 0.4.0 gets `expired` | Those releases did not record what a fix would need. See [the second reading](../cluster-limits.md) and [the gaps](old-gap-expires.md) | [CHANGELOG.md](../../CHANGELOG.md#data-of-earlier-releases) |
-| The Helm chart has no zones and no resize, and its Service needs a ready pod | Missing features | [kubernetes.md](../../docs/kubernetes.md#limits) |
+| Two full disks of three block a replacement | That is more than a minority of failed nodes. The status names the cause, and [the manual](../../docs/resize.md#steps) the remedy |

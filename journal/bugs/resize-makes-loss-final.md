@@ -9,7 +9,7 @@
 **Fix.** `cluster resize` refuses a shrink or another layout while a node reports lost uploads, until `--accept-missing` states that no such disk will return. Other resizes keep the fragments' meaning.
 
 **Rejected.** Reading the old layout after the switch: the ledger would have to keep every earlier configuration, and each node the remains of lost uploads. Letting a wiped node vote only after its repair, so that the second swap
-stops the cluster: the bytes are gone all the same, and then so is the quorum. The swap itself exceeds the promised minority, so [the manual](../../docs/recovery.md#more-than-a-minority-of-disks-is-lost) states it as a limit.
+stops the cluster: the bytes are gone all the same, and then so is the quorum. The swap itself exceeds the promised minority, and stays a known issue.
 
 **Limits.** The HTTP call does not ask, and neither does a resize during which the loss occurs.
 

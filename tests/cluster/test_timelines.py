@@ -20,6 +20,7 @@ from fedkin.ledger.log.interface import LogTimeoutError, LogUnavailableError
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
+from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.transfer.commands import replace_files
 
 BBOLT_PAGE_BYTES = 4096
@@ -432,11 +433,15 @@ def elect_leader_with_conflicting_log(cluster):
     cluster.start_node(1, wait=False)
 
 
+@mark_known_issue("both logs have acknowledged entries, so no node serves until the operator stops one")
 def test_member_whose_committed_entries_conflict_with_the_leader_is_replaced():
+    """Only the last check is expected to fail."""
     with contextlib.closing(LogCluster()) as cluster:
         elect_leader_with_conflicting_log(cluster)
-        with pytest.raises(NodeStartError):  # No follower accepts that log, until the operator stops node 2.
+        has_served = False
+        with contextlib.suppress(NodeStartError):  # No follower accepts the log of node 2.
             cluster.wait_until_ready([1], timeout_s=5)
+            has_served = True
         cluster.kill_node(2)
         cluster.wait_until_ready([0, 1])
         cluster.commit_entries(0)
@@ -445,3 +450,4 @@ def test_member_whose_committed_entries_conflict_with_the_leader_is_replaced():
         cluster.wait_until_ready([2], timeout_s=60)
         assert "its committed entries conflict" in cluster.get_log_path(2).read_text()
         cluster.assert_consistent()
+        check_behavior(has_served, "no node has served beside the later disk")
