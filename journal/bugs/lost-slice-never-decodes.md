@@ -9,4 +9,4 @@
 **Result.** In one run on a busy machine, the script's nodes decoded 13,769 uploads within 90 s and served the waiting models. A survivor made 28,103 reads, so two thirds were still wasted.
 Batches of 2,000 small records need several doublings, and a bound on their record count would save some.
 
-**Test.** That of the linked bug, which uses the same requests. No test loses a slice on slow disks.
+**Test.** That of the linked bug, which uses the same requests. Its class test loses a slice on slow disks, but does not show this livelock.

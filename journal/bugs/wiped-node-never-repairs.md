@@ -24,3 +24,7 @@ A call now has as many records as the last one read in 0.25 s.
 **A regression.** An independent tester (a model) of the core made the only holder of a slice slow, on seven nodes of which two were wiped. Their repair had not ended after 120 s, against 17 s in 0.5.0, and reads on healthy nodes took over 30 s.
 The longer timeouts relied on the ranking to avoid a slow source, but the copy of a slice and the choice of symbols both prefer any holder to parity. Sources are now asked in the order of their timeout factors, and a slower one only after
 all faster ones have answered. If all disks are slow, a slice is decoded instead of copied, which reads twice as much. The test is `test_only_holder_of_a_slice_is_not_asked_while_it_is_slow_and_the_others_suffice`.
+
+**The class test.** `test_recovery_ends_on_slow_resources` wipes a node, and loses a slice, with 60 reads/s and with links of
+4 Mbit/s. 0.5.0 repairs neither node within 420 s. It passes both cases of the slice, also with up to 2,048 clients and 128
+readers: that livelock seems to need syncs that keep arriving, as in the tester's script.

@@ -9,13 +9,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
+import safetensors.numpy
 
 from faults.disk import run_command
 from faults.suite import ISOLATION_COMMAND
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.http.raw_client import RawClient, create_parameters
 from tests.server.test_slow_blends import create_patched_command
 from tests.server.test_slow_reads import SLOW_READS
 
@@ -23,6 +25,8 @@ READS_PER_S = 60
 LINK_MBIT_PER_S = 4
 FLEETS = {"reads": (768, 16), "links": (96, 30_000)}
 """The client count and the parameter count. Either takes a node about 20 s at its limit."""
+UNIFORM_RULE = {"weighting_rule": "fedamp", "rule_parameters": {"sigma": 1e9, "alpha": 1e7}}
+"""It gives every model all of its neighbors."""
 DEADLINE_S = 420
 """A livelock exceeds any deadline, so this one can leave room for a busy machine."""
 NEEDS_NAMESPACE = pytest.mark.skipif(
@@ -69,17 +73,23 @@ def check_recovery(resource, failure):
         LocalCluster(3 if failure == "wiped_node" else 7, node_command=command, archive=None) as cluster,
         ThreadPoolExecutor(32) as executor,
     ):
-        cluster.create_federation("f", create_parameters(size=size))
+        cluster.create_federation("f", create_parameters(size=size), **UNIFORM_RULE)
         client_ids = [f"store-{index}" for index in range(client_count)]
         cluster.create_credentials("f", client_ids)
         clients = [RawClient.enroll(cluster, "f", client_id) for client_id in client_ids]
 
-        def send_requests(*request):
-            deadline = time.monotonic() + DEADLINE_S
-            return list(executor.map(lambda client: fetch_body(client, deadline, *request), clients))
+        def sync_client(index):
+            """Distinct parameters give the models distinct neighbors."""
+            weight = np.random.default_rng(index).standard_normal(size, np.float32)
+            body = safetensors.numpy.save(create_parameters(size=size) | {"weight": weight})
+            fetch_body(clients[index], time.monotonic() + DEADLINE_S, "PUT", "/uploads/1?return=model", body)
 
-        send_requests("PUT", "/uploads/1?return=model", create_body(1, size))
-        models = send_requests("GET", "/model")
+        def read_models():
+            deadline = time.monotonic() + DEADLINE_S
+            return list(executor.map(lambda client: fetch_body(client, deadline, "GET", "/model"), clients))
+
+        list(executor.map(sync_client, range(client_count)))
+        models = read_models()
         if resource == "reads":
             (cluster.directory / "slow").touch()
         else:
@@ -93,7 +103,7 @@ def check_recovery(resource, failure):
             for index, slice_index in enumerate(cluster.configs[0].configuration.slice_by_node):
                 if slice_index == 1:
                     cluster.kill_node(index)
-            assert send_requests("GET", "/model") == models
+            assert read_models() == models
         print(f"{failure} on slow {resource}: {time.monotonic() - started_at:.0f} s")
 
 
