@@ -21,13 +21,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | Lead | Evidence |
 |---|---|
 
-## Weights
-
-| Lead | Evidence |
-|---|---|
-| Fast trainers with a cosine of 0.86 beside a slower group lose their isolation: RMSE 0.381 against 0.123 in 0.5.0 on a node, and worse in 4 of 4 seeds in one process. The cause is unknown | Seen |
-| Small clients that sync a fifth as often as six large ones have 1.0 to 1.7 times the fleet error of 0.5.0 | Seen in one process |
-
 ## Store agent
 
 | Lead | Evidence |

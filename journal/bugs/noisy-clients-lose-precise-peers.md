@@ -7,7 +7,7 @@ By sync 40 they lose those peers with 0.5.0 too.
 
 **Cause.** The noise level is now that of the near candidates, which are mostly the two precise ones. The noisy client's distance is then more noise levels than `max_own_noise_factor` allowed for, and the rest counted as a true difference.
 
-**Fix.** That bound is 16 instead of 8, and the error is 0.054. This moves the limit and does not remove it, since a client that truly differs from a precise group is as distant.
+**First fix,** which [pulled distinct clients into groups](distinct-client-pulled-into-group.md) and was narrowed. That bound is 16 instead of 8, and the error is 0.054. This moves the limit and does not remove it, since a client that truly differs from a precise group is as distant.
 Such a client (true cosine 0 to 0.95, groups of 3 and 10) has at most 1.06 times its RMSE alone, against 1.04 with 0.5.0. With a bound of 24 it has up to 1.4 times.
 
 **Cost.** The 420 generated fleets from number 82000 are unchanged in the mean, and no family moves by over 0.3%. The rule parameter `grouping=0` uses the same bound, and was checked only by its tests.

@@ -11,7 +11,7 @@ The objective then takes the partner's distance for noise. Either clause suffice
 **Fix.** The clause for pairs also requires a cosine of 0.5 between the stored first uploads (`min_pair_cosine`), and `min_peer_kinship` is 0.45 instead of 0.3.
 The 12 seeds have a mean of 3.0 and a median of 2.5, against 2.9 and 2.0 with 0.5.0. On a node, the tester's three seeds went from 0.66, 0.60 and 0.90 to 0.24, 0.52 and 0.36 (0.5.0: 0.24, 0.33, 0.25). The second still exceeds the tester's limit of 3 times the error alone.
 
-**Cost.** Noisy peers that join end an isolation less reliably: the assertions of `test_isolation_ends_within_a_few_syncs_of_the_arrival_of_peers` fail at 3 of 30 seeds instead of none. The test's own six seeds pass.
+**Cost.** Noisy peers that join end an isolation less reliably: the assertions of `test_isolation_ends_within_a_few_syncs_of_the_arrival_of_peers` fail at 3 of 30 seeds instead of none. [That was fixed later](peers-inflate-the-chance-of-a-peer.md).
 That is the lesser error: averaging with one real peer at best halves the squared parameter error, while a wrong average multiplies the RMSE by 4.
 The 420 generated fleets from number 82000 are unchanged in the mean, at 0.997 times the error of 0.5.0.
 
@@ -33,5 +33,5 @@ Real noisy peers have a cosine of about 0.66, so the constant hardly separates t
 - A bound of 0.6 for one peer and 0.3 for two fails one seed of that test, as does 0.5 for one.
 - A bound of 0.6 to prevent an isolation and 0.45 to end one gives a mean of 2.9 instead of 3.0, which is not worth a second constant.
 
-**Tests.** `test_precise_clients_are_not_averaged_with_one_partly_alike_client` in `tests/attention/test_unequal_peers.py` takes the median of six seeds: 4.2 before the fix, and 2.5 with it.
+**Tests.** `test_precise_clients_are_not_averaged_with_one_partly_alike_client` in `tests/attention/test_unequal_peers.py` takes the mean of six seeds, which is 2.7. For a time it took their median.
 `test_fleets_of_partly_alike_pairs_do_as_well_as_alone` is an expected failure: 3 of the 12 fleets stay at 4.6 to 5.7 times their error alone, as 4 do with 0.5.0, and none is below 1.5.

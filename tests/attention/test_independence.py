@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedkin.protocol.messages import FederationSettings
-from tests.attention.fleet import AttentionDriver
+from tests.attention.fleet import AttentionDriver, draw_groups
 from tests.attention.member_fleet import Member, MemberFleet
 
 seeds = pytest.mark.parametrize("seed", range(6))
@@ -120,7 +120,7 @@ def test_frozen_uploads_of_converged_peers_keep_their_weight(seed):
     assert fleet.compute_errors()[0] < 1.1 * error < fleet.compute_errors(is_local=True)[0]
 
 
-@seeds
+@pytest.mark.parametrize("seed", [*range(30), 31, 42, 44])
 def test_isolation_ends_within_a_few_syncs_of_the_arrival_of_peers(seed):
     distinct_count, peer_count, row_count = draw_values(seed, [6, 10, 24], [1, 2, 3], [150, 200])
     members = create_groups(distinct_count, 1, row_count) + create_groups(1, peer_count, row_count, 0, 30)
@@ -232,3 +232,22 @@ def test_client_with_one_alike_peer_keeps_a_neighbor(seed):
         ).neighbors
         assert neighbors or not has_had_peer[client]
         has_had_peer[client] |= bool(neighbors) and groups[neighbors[0]] == groups[client]
+
+
+@pytest.mark.parametrize("size", [3, 4, 6])
+@pytest.mark.parametrize("copy_count", [1, 2])
+@pytest.mark.parametrize("copy_noise", [0.3, 0.01, 1e-4])
+def test_near_copies_among_its_peers_leave_a_client_its_neighbors(size, copy_count, copy_noise):
+    """Up to two clients concurrently upload nearly what the other has uploaded before."""
+    generator, driver = np.random.default_rng(size), AttentionDriver(np.zeros(500))
+    draw_uploads = draw_groups(generator, np.repeat(range(3), size), 500, 0.5)
+    for _ in range(6):
+        driver.sync_all(draw_uploads())
+    copies = [
+        driver.uploads[1 - client] + generator.normal(0, copy_noise / 2, 500) for client in range(copy_count)
+    ]
+    selections = list(map(driver.select_neighbors, range(copy_count), copies))
+    for client, selection in enumerate(selections):
+        driver.commit(client, copies[client], selection.profile)
+    for client in [2, 0, 1, 2]:
+        assert driver.sync(client, draw_uploads()[client]).weights[0] < 0.6

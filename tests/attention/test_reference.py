@@ -50,6 +50,7 @@ def compute_expected_weights(driver, client, upload, updates):
     is_negative = np.unpackbits(rows["step_signs"][clients].view(np.uint8), axis=1, bitorder="little")
     others = SimpleNamespace(
         uploads=uploads[clients],
+        updates=np.array([updates[other][-1] for other in clients]),
         models=models[clients],
         step_signs=np.where(is_negative, -1, 1) * (rows["step_product"][clients, None] > 0),
         reciprocal_weights=(rows["link_weights"] * (rows["links"] == client)).sum(axis=1)[clients] / 255,

@@ -74,7 +74,7 @@ def _inspect_payloads(
             _view_field(fields, 6, SEGMENT_DTYPE),
             _view_field(fields, 7, np.float64),
             fields[2 * 8] != 0,
-            fields[2 * 9] != 0,
+            fields[2 * 9],
             _view_field(fields, 10, STATISTIC_DTYPE),
             _view_field(fields, 11, np.float64),
             fields[2 * 12],

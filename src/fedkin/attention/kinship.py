@@ -208,7 +208,7 @@ def _has_clear_peer(
     spread = _DEVIATIONS_PER_MEDIAN * find_ranked_value(np.abs(cosines - median), rank)
     chance = max(spread, 1 / math.sqrt(count_nonzero(own) + 1)) * math.sqrt(2 * math.log(len(cosines)))
     median = max(median, 0.0)
-    return bool(cosines.max() > median + (1 - median) * constants.min_peer_kinship + chance)
+    return bool(cosines.max() > median + max((1 - median) * constants.min_peer_kinship, chance))
 
 
 @compile_kernel

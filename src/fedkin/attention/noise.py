@@ -9,8 +9,20 @@ from typing import NamedTuple
 import numpy as np
 
 from fedkin.attention.constants import AdaptiveConstants
-from fedkin.attention.kernels import Float64Array, compile_kernel, compute_dot, find_positive_median
-from fedkin.attention.profiles import Profile, estimate_update_energy
+from fedkin.attention.kernels import (
+    Float64Array,
+    compile_kernel,
+    compute_dot,
+    find_positive_median,
+    find_ranked_value,
+)
+from fedkin.attention.profiles import (
+    ClientIndexes,
+    Profile,
+    Profiles,
+    estimate_update_energy,
+    get_link_weight,
+)
 from fedkin.attention.query import Query
 from fedkin.attention.search import Candidates
 from fedkin.attention.table import TableArrays
@@ -28,8 +40,12 @@ class NoiseEstimate(NamedTuple):
     peer_rate: float
     """Their median training rate."""
     nearest_distance: float
+    min_own_noise: float
+    """0, or the previous noise if the upload is a near copy of a neighbor's, which measures no noise."""
     max_own_noise: float
     """Infinite, unless the peers' noise is far above what the client has measured so far."""
+    max_own_factor: float
+    """The largest multiple of `level` that counts as the client's noise, and not as a true difference."""
 
 
 @compile_kernel
@@ -79,7 +95,42 @@ def estimate_noise(
             if distance > max_distance and alignments[index] > min_alignment:
                 noises[index] *= level / distant_noise
     peer_rate = find_positive_median(grouped_rates[group])
-    return NoiseEstimate(level, peer_noise, peer_rate, distances[nearest], max_own_noise), noises
+    is_near_copy = distances[nearest] < constants.max_copy_ratio * min(previous["noise"], update_energy)
+    was_neighbor = get_link_weight(previous, clients[nearest]) > 0
+    min_own_noise = np.float64(previous["noise"]) if is_near_copy and was_neighbor else 0.0
+    max_factor = _bound_own_factor(
+        table.rows, clients, grouped_noises[group], level, update_energy, constants
+    )
+    bounds = min_own_noise, max_own_noise, max_factor
+    return NoiseEstimate(level, peer_noise, peer_rate, distances[nearest], *bounds), noises
+
+
+@compile_kernel
+def _bound_own_factor(
+    rows: Profiles,
+    clients: ClientIndexes,
+    peer_noises: Float64Array,
+    level: float,
+    update_energy: float,
+    constants: AdaptiveConstants,
+) -> float:
+    """`peer_noises` is 0 for the `clients` that are no peers.
+
+    Noise lengthens the update as much as the distance. A client that has reached its own optimum is distant
+    too, but has an ordinary update.
+    """
+    peers = np.flatnonzero(peer_noises)
+    if not len(peers):
+        return constants.max_own_noise_factor
+    energies = np.empty(len(peers))
+    for position, index in enumerate(peers):
+        energies[position] = estimate_update_energy(rows[clients[index]])
+    upper_quartile = find_ranked_value(peer_noises[peers], 3 * len(peers) // 4)
+    factor = min(
+        update_energy / (find_positive_median(energies) + _TINY),
+        constants.max_own_noise_factor * upper_quartile / level,
+    )
+    return min(max(factor, constants.max_own_noise_factor), constants.max_confirmed_noise_factor)
 
 
 @compile_kernel

@@ -1,9 +1,11 @@
 """Removes the candidates whose running statistics would ruin a client's own."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
-from fedkin.attention.kernels import Float64Array, compile_kernel, find_ranked_value
+from fedkin.attention.kernels import Float64Array, compile_kernel, find_positive_median, find_ranked_value
 from fedkin.attention.profiles import Profile, Profiles
 from fedkin.attention.search import Candidates
 from fedkin.attention.traits import LEVEL_COUNT, LEVELS_PER_OCTAVE
@@ -26,9 +28,11 @@ def remove_outliers(rows: Profiles, profile: Profile, candidates: Candidates) ->
         return candidates
     usual_levels = _find_usual_levels(rows, profile["traits"]["levels"], group_count, candidates)
     clients, distances, alignments = candidates
+    is_added_usual = _compare_added_levels(rows["max_added_level"][clients], profile["max_added_level"])
+    is_added_usual &= _compare_added_levels(rows["mean_added_level"][clients], profile["mean_added_level"])
     count = 0
     for position, client_index in enumerate(clients):
-        levels, is_usual = rows[client_index]["traits"]["levels"], True
+        levels, is_usual = rows[client_index]["traits"]["levels"], is_added_usual[position]
         for start in range(0, LEVEL_COUNT - group_count + 1, group_count):
             total = 0.0
             for index in range(start, start + group_count):
@@ -39,6 +43,16 @@ def remove_outliers(rows: Profiles, profile: Profile, candidates: Candidates) ->
             distances[count], alignments[count] = distances[position], alignments[position]
             count += 1
     return Candidates(clients[:count], distances[:count], alignments[:count])
+
+
+@compile_kernel
+def _compare_added_levels(levels: NDArray[np.uint8], own_level: int) -> NDArray[np.bool_]:
+    """Return whether each of `levels` is usual. The level 0 is that of an upload without added statistics."""
+    known = np.append(levels, own_level).astype(np.float64)
+    usual = max(find_positive_median(known), own_level) if known.any() else 0.0
+    if own_level:
+        usual = min(usual, own_level + _MAX_USUAL_OCTAVES * LEVELS_PER_OCTAVE)
+    return levels <= usual + LEVELS_PER_OCTAVE * math.log2(MAX_VARIANCE_RATIO) / 2
 
 
 @compile_kernel

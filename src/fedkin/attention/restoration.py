@@ -5,7 +5,14 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from fedkin.attention.profiles import LINK_COUNT, PROFILE_DTYPE, PROFILE_SIZE, PROFILE_VERSION, store_model
+from fedkin.attention.profiles import (
+    LINK_COUNT,
+    PROFILE_DTYPE,
+    PROFILE_SIZE,
+    PROFILE_VERSION,
+    TRAITS_VIEW_DTYPE,
+    store_model,
+)
 from fedkin.attention.query import rescale_tiny_sketch
 from fedkin.attention.sketch import Sketch
 
@@ -37,7 +44,7 @@ def restore_profile(
     for name in ("noise", "training_rate", "trajectory", "training"):
         profile[name] = previous[name]
     profile["version"], profile["base_ordinal"] = PROFILE_VERSION, base_ordinal
-    profile["sketch"], profile["traits"], profile["is_rescaled"] = own
+    profile["sketch"], profiles.view(TRAITS_VIEW_DTYPE)[0], profile["is_rescaled"] = own
     profile["training"]["update_scale"] = profile["training"]["is_update_persistent"] = 0
     neighbor_weights = np.array(weights[1:], np.float32)
     offset = neighbor_weights @ (np.array([each.sketch for each in inputs])[1:] - own.sketch)

@@ -55,11 +55,13 @@ class Sketcher:
         initial_payload: Buffer,
         statistic_patterns: Sequence[str] = (),
         earlier_shapes: Sequence[tuple[Schema, Buffer]] = (),
+        seed: str = "",
     ) -> None:
         """`statistic_patterns` is the federation setting `running_statistics`.
 
         `earlier_shapes` has declared schemas with their initial payloads, oldest first. The map continues
         theirs, so the sketch of an earlier upload is also that of its conversion to `schema`.
+        Whoever knows `seed` can compute changes that the sketch does not show. The empty one is public.
         """
         self.schema = schema
         shapes = [
@@ -67,13 +69,15 @@ class Sketcher:
             for shape in [*earlier_shapes, (schema.declared, initial_payload)]
         ]
         sections = _list_sections(shapes)
-        key = schema.header, schema.declared.header, *map(tuple, sections)
+        key = schema.header, schema.declared.header, seed, *map(tuple, sections)
         other = _sketchers_by_layout.get(key)
-        self._projection: Projection = other._projection if other else _create_projection(schema, sections)
+        self._projection: Projection = (
+            other._projection if other else _create_projection(schema, sections, seed)
+        )
         _sketchers_by_layout.setdefault(key, self)
         self._initial_data = view_bytes(initial_payload)
         self._initial_address = _get_address(self._initial_data, schema.declared)
-        self._trait_layout = create_trait_layout(schema, shapes)
+        self._trait_layout = create_trait_layout(schema, shapes, bool(seed))
         fields = *self._projection, *self._trait_layout, self._initial_address
         self._descriptor = np.array(
             [(each.ctypes.data, len(each)) if isinstance(each, np.ndarray) else (each, 0) for each in fields],
@@ -122,7 +126,7 @@ class Sketcher:
 
 
 _sketchers_by_layout = WeakValueDictionary[Hashable, Sketcher]()
-"""A projection takes milliseconds to create, so the federations of one architecture share it."""
+"""A projection takes milliseconds to create, so federations with one architecture and seed share it."""
 
 
 @numba.njit(cache=IS_CACHE_WRITABLE, nogil=True)
@@ -136,9 +140,12 @@ def _get_address(payload: Bytes, schema: Schema) -> int:
     return payload.ctypes.data
 
 
-def _create_projection(schema: Schema, sections: list[list[_Piece]]) -> Projection:
+def _create_projection(schema: Schema, sections: list[list[_Piece]], seed: str) -> Projection:
     pieces = [piece for section in sections for piece in section]
-    ranges, (signs, rotations) = _list_float_ranges(schema.declared, pieces), _draw_map(sections)
+    ranges, (signs, rotations) = _list_float_ranges(schema.declared, pieces), _draw_map(sections, "")
+    if seed:  # A single block hides nothing, so the weights of a small model do not depend on the seed.
+        secret_signs, secret_rotations = _draw_map(sections, seed)
+        signs[SKETCH_SIZE:], rotations[1:] = secret_signs[SKETCH_SIZE:], secret_rotations[1:]
     # The kernel also reads signs and rotations for the floats that it only validates.
     padded_block_count = int(ranges["count"].sum()) // SKETCH_SIZE + 1
     projection = Projection(
@@ -172,14 +179,14 @@ def _list_sections(shapes: Sequence[DeclaredShape]) -> list[list[_Piece]]:
     return sections
 
 
-def _draw_map(sections: list[list[_Piece]]) -> tuple[NDArray[np.int8], NDArray[np.int64]]:
+def _draw_map(sections: list[list[_Piece]], seed: str) -> tuple[NDArray[np.int8], NDArray[np.int64]]:
     """Return the sign of each compared float, and the rotation of each block. A section only appends."""
     signs, rotations = np.zeros(0, np.int8), np.zeros(0, np.int64)
     for index, section in enumerate(sections):
         count = sum(piece.stop - piece.start for piece in section if piece.is_compared)
         block_count = (len(signs) + count) // SKETCH_SIZE + 1 - len(rotations)
         # A hash function, unlike a NumPy generator, gives the same stream in every library version.
-        stream = blake3.blake3(b"fedkin sketch %d" % (index + 1)).digest(2 * block_count + count)
+        stream = blake3.blake3(f"fedkin sketch {index + 1}{seed}".encode()).digest(2 * block_count + count)
         rotations = np.append(rotations, np.frombuffer(stream, "<u2", block_count) % SKETCH_SIZE)
         signs = np.append(signs, np.where(view_bytes(stream)[2 * block_count :] & 1, np.int8(1), np.int8(-1)))
     return signs, rotations

@@ -18,7 +18,7 @@ from fedkin.protocol.statistics import Statistic
 LEVEL_COUNT = 128
 LEVELS_PER_OCTAVE = 4
 
-TRAITS_DTYPE = np.dtype(
+PROFILE_TRAITS_DTYPE = np.dtype(
     [
         # The fraction of the upload's change that lies in tensors without a trace of their initial values,
         # and the squared norm of those tensors. If all changed tensors of a network began at 0, the share
@@ -31,15 +31,23 @@ TRAITS_DTYPE = np.dtype(
         # For each layer with running statistics and each group of its channels, the logarithm of the largest
         # mean or standard deviation, from 1 to 255. All are 0 if they are unknown or there is no such layer.
         ("levels_per_layer", "<i2"),
-        # Whether the sketch omits the tensors of protocol/statistics.py, unlike those of earlier releases.
-        ("has_unlisted_statistics", "<u2"),
+        # Sketches are comparable only if these are equal.
+        ("projection_flags", "<u2"),
         ("levels", "u1", LEVEL_COUNT),
     ],
     align=True,
 )
+ADDED_LEVEL_NAMES = "max_added_level", "mean_added_level"
+"""The largest and the mean level of the layers whose running statistics `levels` does not cover, since an
+extension added them, or 0. A layer's level is that of its root mean square."""
+TRAITS_DTYPE = np.dtype(PROFILE_TRAITS_DTYPE.descr + [(name, "u1") for name in ADDED_LEVEL_NAMES], align=True)
 Traits: TypeAlias = NDArray[np.void]
 """One element of `TRAITS_DTYPE` for each upload."""
 
+_UNLISTED_STATISTICS_FLAG = 1
+"""The sketch omits the tensors of protocol/statistics.py, unlike those of earlier releases."""
+_SECRET_SEED_FLAG = 2
+"""An import by an earlier release, or into a cluster at level 1, keeps the profiles and loses the seed."""
 _SEGMENT_COUNT, _SAMPLE_SIZE = 32, 256
 _MIN_TRACEABLE_RATIO = 0.1
 """Initial values below this fraction of the trained ones cannot be traced, and count as kept."""
@@ -49,7 +57,7 @@ _STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
 SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
 """`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
 STATISTIC_DTYPE = np.dtype(
-    [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "start")]
+    [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "is_added", "start")]
 )
 """Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`."""
 
@@ -60,7 +68,7 @@ class TraitLayout(NamedTuple):
     """Those of the segments' samples, in order."""
     has_hidden_units: bool
     """False with fewer than two matrices: such a model trains from zeros, and has no units to reorder."""
-    has_unlisted_statistics: bool
+    projection_flags: int
     statistics: NDArray[np.void]
     initial_statistics: Float64Array
     levels_per_layer: int
@@ -82,10 +90,12 @@ class DeclaredShape(NamedTuple):
         return [tensor for tensor in floats if tensor not in compared]
 
 
-def create_trait_layout(schema: Schema, shapes: Sequence[DeclaredShape]) -> TraitLayout:
+def create_trait_layout(
+    schema: Schema, shapes: Sequence[DeclaredShape], has_secret_seed: bool
+) -> TraitLayout:
     """`shapes` ends with that of `schema`. Traits are comparable across all of a federation's shapes.
 
-    So they cover the first shape, and their levels the first one that has running statistics.
+    So they cover the first shape, and their `levels` the first one that has running statistics.
     """
     first, tensors = shapes[0], shapes[0].list_compared_tensors()
     initial, locations = first.schema.unpack(first.initial_payload), _locate_floats(schema)
@@ -102,8 +112,8 @@ def create_trait_layout(schema: Schema, shapes: Sequence[DeclaredShape]) -> Trai
         np.array(segments, SEGMENT_DTYPE),
         np.concatenate(initial_values),
         sum(len(tensor.shape) > 1 for tensor in tensors) > 1,
-        bool(first.unlisted),
-        *_list_statistics(schema, next((each for each in shapes if each.list_statistic_tensors()), first)),
+        _UNLISTED_STATISTICS_FLAG * bool(first.unlisted) | _SECRET_SEED_FLAG * has_secret_seed,
+        *_list_statistics(schema, shapes),
     )
 
 
@@ -120,21 +130,27 @@ def _locate_floats(schema: Schema) -> dict[str, tuple[int, int]]:
     return locations
 
 
-def _list_statistics(schema: Schema, shape: DeclaredShape) -> tuple[NDArray[np.void], Float64Array, int]:
-    """Return the last fields of `TraitLayout`, for the statistics of `shape` in a payload of `schema`."""
-    layers: dict[str, int] = {}
+def _list_statistics(
+    schema: Schema, shapes: Sequence[DeclaredShape]
+) -> tuple[NDArray[np.void], Float64Array, int]:
+    """Return the last fields of `TraitLayout`, for a payload of `schema`."""
+    first = next((each for each in shapes if each.list_statistic_tensors()), shapes[0])
+    covered = first.list_statistic_tensors()
+    added = [tensor for tensor in shapes[-1].list_statistic_tensors() if tensor not in covered]
+    layers: list[dict[str, int]] = [{}, {}]
     rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
-    initial = shape.schema.unpack(shape.initial_payload)
-    for tensor in shape.list_statistic_tensors():
-        kind = _STATISTIC_KIND.search(tensor.name)
-        listed = Statistic(_STATISTIC_KIND.sub("", tensor.name), bool(kind and kind[1] != "mean"))
-        layer_name, is_variance = shape.unlisted.get(tensor.name, listed)
-        layer = layers.setdefault(layer_name, len(layers)) % LEVEL_COUNT
-        count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
-        rows.append((*locations[tensor.name], count, layer, is_variance, start))
-        initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
-        start += count
-    levels_per_layer = max(1, LEVEL_COUNT // len(layers)) if layers else 0
+    for is_added, (shape, tensors) in enumerate([(first, covered), (shapes[-1], added)]):
+        initial = shape.schema.unpack(shape.initial_payload)
+        for tensor in tensors:
+            kind = _STATISTIC_KIND.search(tensor.name)
+            listed = Statistic(_STATISTIC_KIND.sub("", tensor.name), bool(kind and kind[1] != "mean"))
+            layer_name, is_variance = shape.unlisted.get(tensor.name, listed)
+            layer = layers[is_added].setdefault(layer_name, len(layers[is_added])) % LEVEL_COUNT
+            count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
+            rows.append((*locations[tensor.name], count, layer, is_variance, is_added, start))
+            initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
+            start += count
+    levels_per_layer = max(1, LEVEL_COUNT // len(layers[0])) if layers[0] else 0
     return np.array(rows, STATISTIC_DTYPE), np.concatenate(initial_values), levels_per_layer
 
 
@@ -154,8 +170,8 @@ def measure_payloads(addresses: Any, layout: TraitLayout, half_values: Float32Ar
         traits[row]["initial_energy"] = initial_energy if initial_energy < _MAX_ENERGY else _MAX_ENERGY
         traits[row]["initial_cosine"] = cosine if abs(cosine) < 2 else 0.0
         traits[row]["levels_per_layer"] = layout.levels_per_layer
-        traits[row]["has_unlisted_statistics"] = layout.has_unlisted_statistics
-        _measure_levels(address, layout, half_values, traits[row]["levels"])
+        traits[row]["projection_flags"] = layout.projection_flags
+        _measure_levels(address, layout, half_values, traits[row])
 
 
 @compile_short_kernel
@@ -240,21 +256,45 @@ def _load_difference(address: int, index: int) -> float:
 
 
 @compile_short_kernel
-def _measure_levels(
-    address: int, layout: TraitLayout, half_values: Float32Array, levels: NDArray[np.uint8]
-) -> None:
-    group_count = layout.levels_per_layer
+def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array, traits: Any) -> None:
+    group_count, levels = layout.levels_per_layer, traits["levels"]
+    added_levels = np.zeros(LEVEL_COUNT if group_count else 0, np.int64)
     for tensor in layout.statistics:
+        if tensor["is_added"]:
+            variance_sum = 0.0
+            for index in range(tensor["count"]):
+                value = _load_magnitude(address, tensor, index, layout, half_values)
+                variance_sum += value if tensor["is_variance"] else value * value
+            level = _compute_level(variance_sum / tensor["count"], True)
+            added_levels[tensor["layer"]] = max(added_levels[tensor["layer"]], level)
+            continue
         for group in range(group_count):
             start, largest = group * tensor["count"] // group_count, 0.0
             for index in range(start, max((group + 1) * tensor["count"] // group_count, start + 1)):
-                if tensor["format"] == _INT8_FORMAT:
-                    value = _load_difference(address + tensor["offset"], index)
-                    value += layout.initial_statistics[tensor["start"] + index]
-                else:
-                    value = load_float(address + tensor["offset"], index, tensor["format"], half_values)
-                largest = max(largest, abs(value))
-            octaves = math.log2(largest + 1e-300) / (1 + tensor["is_variance"])
-            level = int(min(max(128.5 + LEVELS_PER_OCTAVE * octaves, 1.0), 255.0))
+                largest = max(largest, _load_magnitude(address, tensor, index, layout, half_values))
             index = tensor["layer"] * group_count + group
-            levels[index] = max(levels[index], level)
+            levels[index] = max(levels[index], _compute_level(largest, tensor["is_variance"] != 0))
+    level_sum = added_count = 0
+    for added_level in added_levels:
+        traits["max_added_level"] = max(traits["max_added_level"], added_level)
+        level_sum, added_count = level_sum + added_level, added_count + (added_level > 0)
+    traits["mean_added_level"] = level_sum // max(added_count, 1)
+
+
+@compile_short_kernel
+def _load_magnitude(
+    address: int, tensor: Any, index: int, layout: TraitLayout, half_values: Float32Array
+) -> float:
+    """`tensor` is an element of `layout.statistics`."""
+    if tensor["format"] == _INT8_FORMAT:
+        value = _load_difference(address + tensor["offset"], index)
+        value += layout.initial_statistics[tensor["start"] + index]
+    else:
+        value = load_float(address + tensor["offset"], index, tensor["format"], half_values)
+    return abs(value)
+
+
+@compile_short_kernel
+def _compute_level(magnitude: float, is_variance: bool) -> int:
+    octaves = math.log2(magnitude + 1e-300) / (1 + is_variance)
+    return int(min(max(128.5 + LEVELS_PER_OCTAVE * octaves, 1.0), 255.0))
