@@ -40,6 +40,7 @@ Each file also has a [`format_version`](architecture.md#formats).
 |---|---|
 | `FEDKIN_ADMIN_FILE` | The default of `--admin-file` |
 | `FEDKIN_ETCD` | The etcd program that a node runs. The default is `etcd` on `PATH` |
+| `FEDKIN_SKETCH_SEED` | For tests: a node gives new federations this seed instead of a secret one |
 | `HTTPS_PROXY`, `NO_PROXY` | The proxy through which clients reach the cluster |
 """
 COMMON_TITLE = "Common options"

@@ -8,6 +8,9 @@ _UNPACKED_ETCD = Path(__file__).parents[1] / ".tools" / "etcd" / "usr" / "bin" /
 if _UNPACKED_ETCD.exists():
     os.environ.setdefault("FEDKIN_ETCD", str(_UNPACKED_ETCD))
 
+# With a random seed for each federation, the weights of models over 512 parameters would vary between runs.
+os.environ.setdefault("FEDKIN_SKETCH_SEED", "")
+
 # Test processes already run in parallel, and every node is one more.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.attention.fleet import AttentionDriver, draw_groups
+from tests.attention.member_fleet import Member, MemberFleet
 from tests.attention.test_consensus import create_alike_task
 from tests.attention.test_kinship import compute_error_ratios, create_task, run_upgraded_fleet
 
@@ -38,3 +39,13 @@ def test_change_that_the_public_sketch_does_not_show_gets_no_weight():
     uploads = draw_groups(generator, [0] * 6, 1024)()
     uploads[0] += change * (np.linalg.norm(uploads[0]) / np.linalg.norm(change))
     assert driver.sync_all(uploads)[1:, 0].max() < 0.01
+
+
+@expect_failure("the size comes from the first upload alone, which equals that of a large client")
+def test_crafted_first_upload_gives_no_large_weight():
+    fleet = MemberFleet(
+        [*[Member(0, 20)] * 20, Member(0, 20, first_pass=1)], 0, 500, has_new_rows=True, learning_rate=0.02
+    )
+    fleet.run_passes(1)
+    fleet.driver.sync(20, 0.06 * fleet.coefficients[0])
+    assert fleet.run_passes(20)[-5:, :20, 20].mean() < 2 / 21

@@ -6,6 +6,7 @@ import pytest
 
 from fedkin import InvalidUploadError
 from fedkin.attention import Sketcher
+from fedkin.attention.traits import ADDED_LEVEL_NAMES
 from fedkin.protocol.messages import Shape
 from fedkin.protocol.schema import Schema, compute_digest
 from fedkin.protocol.shapes import Shapes, check_extension, fill_parameters
@@ -90,7 +91,10 @@ def test_sketch_and_traits_of_an_upload_equal_those_of_its_conversion(encoding, 
         if not has_statistics[source]:
             assert traits["levels"].any() == has_statistics[2]
             traits["levels"], traits["levels_per_layer"] = 0, 0
-        assert traits == sketchers[source].measure_traits([payload])
+        expected_traits = sketchers[source].measure_traits([payload])
+        for name in ADDED_LEVEL_NAMES:  # They describe what the conversion has added.
+            traits[name] = expected_traits[name]
+        assert traits == expected_traits
 
 
 @pytest.mark.parametrize("encoding", ["float32", "int8"])

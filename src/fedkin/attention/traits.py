@@ -275,7 +275,8 @@ def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array
             index = tensor["layer"] * group_count + group
             levels[index] = max(levels[index], _compute_level(largest, tensor["is_variance"] != 0))
     level_sum = added_count = 0
-    for added_level in added_levels:
+    for index in range(len(added_levels)):
+        added_level = int(added_levels[index])
         traits["max_added_level"] = max(traits["max_added_level"], added_level)
         level_sum, added_count = level_sum + added_level, added_count + (added_level > 0)
     traits["mean_added_level"] = level_sum // max(added_count, 1)

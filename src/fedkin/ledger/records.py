@@ -159,6 +159,8 @@ class FederationRecord(_Record, frozen=True):
     is_replacement: bool = False
     """Whether its entry deletes a federation of that name. An import that starts again keeps its value."""
     source_endpoints: list[str] = []
+    sketch_seed: str = ""
+    """It counts from level 2."""
 
 
 class ExtensionRecord(_Record, frozen=True):

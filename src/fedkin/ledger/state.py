@@ -48,6 +48,8 @@ class FederationDefinition(msgspec.Struct, frozen=True):
     earlier_shapes: list[Shape] = []
     extension_position: int | None = None
     """Attempt ids from this position on name their shape. Earlier ones have the first shape."""
+    sketch_seed: str = ""
+    """No client may learn it. Federations that were created before level 2 have the empty, public one."""
 
     def list_shapes(self) -> list[Shape]:
         return [*self.earlier_shapes, Shape(self.tensors, self.initial_digest)]

@@ -127,6 +127,7 @@ class ExportDefinition(Struct, frozen=True):
     earlier_shapes: list[Shape] = []
     source_endpoints: Annotated[list[Annotated[str, Meta(max_length=2048)]], Meta(max_length=64)] = []
     """Only a move sets them."""
+    sketch_seed: Annotated[str, Meta(max_length=64)] = ""
 
 
 class ExportCursor(Struct, frozen=True):

@@ -28,7 +28,7 @@ def apply_extension(state: LedgerState, changes: Changes, record: ExtensionRecor
     check_definition(tensors, payload, federation.settings, shapes, is_extension=True)
     position = state.cluster.position if old.extension_position is None else old.extension_position
     federation.definition = FederationDefinition(
-        old.name, tensors, record.initial_digest, payload, shapes, position
+        old.name, tensors, record.initial_digest, payload, shapes, position, old.sketch_seed
     )
     federation.settings_generation += 1
     changes.federation_names.add(federation.name)

@@ -60,8 +60,9 @@ def apply_creation(
     shape_list = content[record.tensor_list_bytes : head_bytes]
     shapes = msgspec.msgpack.decode(shape_list, type=list[Shape]) if shape_list else []
     check_definition(tensors, payload, record.settings, shapes)
+    sketch_seed = record.sketch_seed if state.cluster.level >= 2 else ""
     definition = FederationDefinition(
-        record.name, tensors, record.initial_digest, payload, shapes, 0 if shapes else None
+        record.name, tensors, record.initial_digest, payload, shapes, 0 if shapes else None, sketch_seed
     )
     federation = Federation(definition, record.settings)
     if record.source_id:

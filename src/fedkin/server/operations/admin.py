@@ -1,6 +1,7 @@
 """An administrator's operations on federations. Each one can be retried."""
 
 import asyncio
+import os
 import secrets
 from collections.abc import Callable, Sequence
 
@@ -61,7 +62,8 @@ class AdminService:
         if name in self._context.state.cluster.deleted_federations:
             raise ConflictError(f"federation {name!r} was deleted, and its name cannot be used again")
         if name not in self._context.state.federations:
-            await self.commit_creation(name, schema, payload, settings, secrets.token_hex(16))
+            sketch_seed = os.environ.get("FEDKIN_SKETCH_SEED", secrets.token_hex(16))[:64]
+            await self.commit_creation(name, schema, payload, settings, secrets.token_hex(16), sketch_seed)
         info = _describe_federation(self._context.registry.get_runtime(name).federation)
         first = info.list_shapes()[0]
         if (first.tensors, first.initial_digest, info.settings) != (schema.tensors, digest, settings):
@@ -77,6 +79,7 @@ class AdminService:
         payload: Bytes,
         settings: FederationSettings,
         origin_id: str,
+        sketch_seed: str,
         source_id: str | None = None,
         deletions: Sequence[DeletionRecord] = (),
         branches: Sequence[Branch] = (),
@@ -106,6 +109,7 @@ class AdminService:
             len(shape_list),
             bool(deletions and old and (old.lifecycle.phase != "importing" or old.lifecycle.is_replacement)),
             list(source_endpoints),
+            sketch_seed,
         )
         deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])

@@ -50,4 +50,4 @@ class FederationShapes(Shapes):
             for each in range(index)
         ]
         arguments = self.get_schema(index), self.get_initial_payload(index), self._statistic_patterns, earlier
-        return self._sketchers.setdefault(index, Sketcher(*arguments))
+        return self._sketchers.setdefault(index, Sketcher(*arguments, self.definition.sketch_seed))

@@ -79,6 +79,7 @@ class Exporter:
             federation.lifecycle.branches,
             base,
             definition.earlier_shapes,
+            sketch_seed=definition.sketch_seed,
         )
 
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:

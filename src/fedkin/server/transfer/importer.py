@@ -81,6 +81,7 @@ class Importer:
                 payload,
                 settings,
                 definition.origin_id,
+                definition.sketch_seed,
                 source_id,
                 deletions,
                 definition.branches,
