@@ -16,6 +16,18 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | With a stale NFS mount of the archive, systemd can fail before the node runs (`ReadWritePaths`) | Read |
 | No alert fires if all pods of one cluster lose their addresses beside a healthy cluster | Seen |
 
+## Backup and restore
+
+| Lead | Evidence |
+|---|---|
+| `restore --accept-missing` lasts for the whole backfill, so 15 s of errors on any later segment omit it for good | Read |
+| `Restorer._import_clients` starts a new import if the manifest has changed, which probably drops that statement | Read |
+| After one required omission, `has_all_rows` stays false, so each later `resume` keeps a full copy of the backup | Read |
+| A foreign file in a deleted backup's directory keeps its `KEPT` line | Read |
+| A paused former owner's late manifest with the same number could displace the one that an erasure has rewritten (`erase_clients`) | Read |
+| After the last node's upgrade, an idle federation shows the age of its last manifest as lag until its first rewrite | Read |
+| A model that a pending request built during a suspension, after the backup was read, answers 410 instead of 404 after the restore | Seen |
+
 ## Access and HTTP
 
 | Lead | Evidence |

@@ -18,4 +18,4 @@
 |---|---|---|
 | The move waited forever while a node of 0.5.0 wrote the destination's backup, since its manifests are never verified | They count as complete until all nodes are upgraded | `test_unverified_backup_is_complete_while_a_previous_release_may_write_it` |
 | An outage of the destination's own archive passed for that of a shared one, if both had one path | The source must report an error too | `test_move_fails_if_only_the_archive_of_the_destination_does` |
-| Without syncs the lag stayed 0, so the command never failed | It measures the errors' duration itself | The same |
+| Without syncs the lag stayed 0, so the command never failed | It measures the duration of the errors itself, and ignores those of other federations | The same |
