@@ -10,4 +10,4 @@
 
 **Test.** `test_store_that_has_deleted_its_damaged_secret_shares_no_further_products`.
 
-**Limit.** A state directory gets the marker in its first cycle under this release.
+**Other triggers,** found by an independent tester (a model) of this fix: the marker was missing after an upgrade with damaged files, after a lost state directory, and beside a replacement. It is now written wherever the agent learns that a secret has existed. Only a replacement that an earlier release wrote gets none, since 0.4.0 made some wrongly.

@@ -13,3 +13,5 @@
 **Wrong guess.** This fix was first rejected, since a search of many passes would still exceed the schedule. It does not: the optimizers are reset before each pass.
 
 **Cost.** Two resets for each pass instead of one, and one more copy of the optimizer state during validation.
+
+**Another trigger,** found by an independent tester (a model) of this fix: the repetition of an interrupted last call had no earlier state. The adapter keeps it until the call completes. The test interrupts each call.

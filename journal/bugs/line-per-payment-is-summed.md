@@ -11,3 +11,5 @@
 **Test.** `test_line_that_is_exported_twice_within_its_receipt_counts_once`, and `test_item_that_is_scanned_twice_needs_no_answer` for the twin.
 
 **Failed attempt.** Requiring every line of the receipt under each payment. An export may repeat only the line that was paid in two ways.
+
+**Other triggers,** found by an independent tester (a model) of this fix: returns, a numeric payment id, and one voucher line that turned the check off for the file. They are fixed (`test_only_lines_of_a_second_payment_are_copies`). Two payments with the same label equal an item that is scanned twice, and stay summed.

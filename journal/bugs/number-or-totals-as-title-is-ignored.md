@@ -13,3 +13,5 @@
 **Failed attempt.** Taking every plain number for a title, which asked about ordinary page numbers.
 
 **Still open.** Two layouts have no such evidence. Sales directly below a dropped section would need a question for every dropped section, whose saved answer would then hide the next case. A dated title among the products equals a product that is listed before its first sale, which would stop an unattended store at each new product.
+
+**A regression,** found by an independent tester (a model) of this fix. In receipts and in files sorted by product, nearly every page starts with such a repetition. It now counts only if none occurs within a page.

@@ -13,3 +13,5 @@
 **Test.** `test_opening_store_forecasts_without_the_model_of_its_erased_source`.
 
 **The remaining cases.** A store that could train by its next cycle synced from the cached copy, and a rebuilt copy with other inputs kept the old one's `replacement.version`. Now a store reads its model in each cycle until its first upload, and any new version of a copy discards what descends from an earlier one. That also deleted a branch. `test_first_upload_of_a_new_store_has_nothing_of_its_erased_source` passes.
+
+If that read failed and the sync did not, the copy was still uploaded, as an independent tester (a model) of this fix showed. The store now syncs only after the read.

@@ -13,3 +13,5 @@
 **Rejected.** Requiring `keep_module` always. It would break every program of 0.5.0 that restarts with a new module.
 
 **Cost.** The start values have format 3. A state directory of an earlier release gets its counts at its next start.
+
+**A regression, and the rest,** found by an independent tester (a model) of this fix. A further `nn.init` call refused a new module of 1,537 parameters, so the count now decides only below 64 values (`test_new_module_with_a_further_initialization_is_replaced_without_an_error`). The count shows nothing if the first start loaded a file too, or with `assign=True`. That stays open: `test_small_checkpoint_beside_a_loaded_first_start_is_kept_or_refused`.

@@ -4,7 +4,7 @@ import asyncio
 import json
 import shutil
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from fedkin.cluster.local.node_process import wait_until
 from fedkin.ledger import records
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.rules.renewals import ARCHIVE_BURST_COUNT, ARCHIVE_INTERVAL_S
+from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.renewal import generate_renewed_token
 from fedkin.testing import LocalCluster
@@ -463,7 +464,8 @@ def test_renewal_in_one_state_directory_survives_a_concurrent_one_in_another(clu
     store = Store(cluster, tmp_path)
     other_file = TokenFile(tmp_path / "other", store.credentials.token, store.path)
     outdated = other_file.load_tokens()
-    store.renew_token()
+    with closing(FileLock.acquire(tmp_path)):  # Another program may lock the directory of the credentials.
+        store.renew_token()
     (tmp_path / "other").mkdir()
     other_file.save_tokens(replace(outdated, pending=generate_renewed_token(int(time.time() * 1000))))
     with Client.from_credentials(store.path, tmp_path / "other", timeout_s=60) as other:

@@ -1,5 +1,7 @@
 """`keep_module=True` loads nothing, `False` loads the whole last sync, and a sync runs no load code."""
 
+import weakref
+
 import pytest
 
 from fedkin import ConfigurationError, KeyConflictError
@@ -208,11 +210,12 @@ def test_small_checkpoint_from_named_parameters_is_refused(input_count, single_n
     assert new_module.weight.tolist() == synced.tolist()
 
 
-@pytest.mark.parametrize("reference", ["closure", "attribute"])
+@pytest.mark.parametrize("reference", ["closure", "weak reference", "attribute"])
 def test_set_extra_state_that_derives_from_another_layer_is_refused(
     reference, single_node, create_federation
 ):
     linear = nn.Linear(4, 1)
+    get_source = weakref.ref(linear) if reference == "weak reference" else lambda: linear
 
     class AttributeScale(nn.Module):
         def __init__(self):
@@ -227,9 +230,9 @@ def test_set_extra_state_that_derives_from_another_layer_is_refused(
 
     class ClosureScale(AttributeScale):
         def set_extra_state(self, state):
-            self.value = linear.weight.max().item()
+            self.value = get_source().weight.max().item()
 
-    module = nn.Sequential(linear, ClosureScale() if reference == "closure" else AttributeScale())
+    module = nn.Sequential(linear, AttributeScale() if reference == "attribute" else ClosureScale())
     client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
     with pytest.raises(ConfigurationError, match=r"Scale\.set_extra_state.*after_load"):
         TorchAdapter(client, module, keep_module=True)
@@ -265,3 +268,15 @@ def test_only_a_checkpoint_that_descends_from_the_last_rollback_is_kept(
     federation.create_client(timeout_s=60).sync(export_parameters(module))
     roll_back()
     assert get_weight_after_restart(create_checkpoint_of(1)) == 1
+
+
+def test_new_module_with_a_further_initialization_is_replaced_without_an_error(
+    single_node, create_federation
+):
+    torch.manual_seed(0)
+    module, restarted = nn.Linear(40, 4), nn.Linear(40, 4)
+    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
+    TorchAdapter(client, module).sync()
+    nn.init.xavier_uniform_(restarted.weight)
+    TorchAdapter(client, restarted)
+    assert torch.equal(restarted.weight, module.weight)

@@ -1,6 +1,7 @@
 """Validation leaves no trace in layers whose modes have side effects, or in optimizers and schedulers."""
 
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -87,6 +88,20 @@ class WarmingLayer(nn.Module):
         return (1 - 0.5**self.step_count) * self.trained(inputs) + self.offset.clone()
 
 
+class WindowLayer(nn.Module):
+    """Its list and its tensor describe each other."""
+
+    def __init__(self):
+        super().__init__()
+        self.trained, self.window, self.window_sum = create_linear(), [], torch.zeros(4)
+
+    def forward(self, inputs):
+        if self.training:
+            self.window.append(inputs.mean(0) / 100)
+            self.window_sum += self.window[-1] - (self.window.pop(0) if len(self.window) > 2 else 0)
+        return self.trained(inputs) + self.window_sum.clone()
+
+
 class PlainLookahead:
     """Shares `param_groups`, and counts before the inner step."""
 
@@ -151,7 +166,9 @@ def raise_interrupt(*arguments):
 
 
 @pytest.mark.parametrize("new_row_count", [0, 10])
-@pytest.mark.parametrize("layer_type", [MergingLayer, CachingLayer, AnnealingLayer, WarmingLayer])
+@pytest.mark.parametrize(
+    "layer_type", [MergingLayer, CachingLayer, AnnealingLayer, WarmingLayer, WindowLayer]
+)
 def test_layers_with_side_effects_give_the_uploads_of_sync(create_program, layer_type, new_row_count):
     program, expected = (create_program(lambda: nn.Sequential(layer_type())) for _ in range(2))
     for _ in range(3):
@@ -353,5 +370,17 @@ def test_last_pass_of_a_finite_schedule_is_validated(single_node, create_federat
 
     adapter = TorchAdapter(federation.create_client(timeout_s=60), module, keep_module=True)
     for call_count in (1, 2):
+        with pytest.raises(KeyboardInterrupt):
+            adapter.fit(train, raise_interrupt, 20)
         adapter.fit(train, lambda *_: 1.0, 20)
         assert scheduler.last_epoch == 4 * call_count
+
+
+def test_call_that_is_interrupted_in_its_upload_keeps_the_attributes_of_its_pass(create_program):
+    program = create_program(WarmingLayer)
+    with (
+        patch.object(program.adapter, "_load_synced_model", raise_interrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        program.fit_module()
+    assert program.fit_module().receipt.sequence == program.module.step_count == 1

@@ -682,6 +682,7 @@ def test_deleting_a_wrongly_marked_secret_resumes_sharing(store):
     os.mkdir("a.state")
     paths = store.directory / "a.state" / "secret.msgpack", store.directory / "a.secret"
     load_or_create_secret(*paths, has_uploaded=True)
+    os.unlink("a.state/secret.created")  # The release that marked it wrongly had no such file.
     store.run_command()
     assert any("is lost" in warning for warning in store.read_report()["warnings"])
     for path in paths:

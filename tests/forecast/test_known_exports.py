@@ -240,3 +240,45 @@ def test_offered_selection_of_a_numbered_store_masks_the_date(tmp_path):
     path, selection = write_lines(tmp_path / "sales.csv", lines), "--where 'section title=Store 1 #'"
     assert selection in inspect_file(path).output
     assert read_total(path, selection) == stores[1].sum()
+
+
+def create_receipt_lines():
+    """Return 12 receipts of two lines and 48 units in all, with a timestamp and a payment's number."""
+    return [
+        f"{DATES[index // 6]} 12:{index // 2:02d},P{index % 3},2,R{index // 2},{7000 + index // 2}"
+        for index in range(24)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("inserted_lines", "expected_totals"),
+    [
+        ({8: "2", 16: "3"}, [48]),  # Page numbers.
+        ({6: "{} 21:40,P0,2,R0,7000"}, [50]),  # A second round on a tab.
+        ({2: "{} 12:00,P0,2,R0,9000"}, [48, 50]),  # A second payment.
+        ({2: "{} 12:00,P0,2,R0,9000", 4: "{} 12:01,P7,1,R1,9001"}, [49, 51]),  # Also a voucher's own line.
+        ({6: "{0} 13:00,P0,-2,R90,9000\n{0} 13:00,P0,-2,R90,9001"}, [46, 44]),  # A return to two cards.
+    ],
+)
+def test_only_lines_of_a_second_payment_are_copies(tmp_path, inserted_lines, expected_totals):
+    lines = create_receipt_lines()
+    for index, line in sorted(inserted_lines.items(), reverse=True):
+        lines.insert(index, line.format(DATES[0]))
+    (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},receipt,payment", *lines, ""]))
+    assert read_total(path, "--copies drop") == expected_totals[0]
+    assert (check_answers(path) if len(expected_totals) > 1 else [read_total(path)]) == expected_totals
+
+
+def test_rows_of_a_till_with_another_number_are_no_copies(tmp_path):
+    units = draw_units(np.random.default_rng(0))
+    lines = [f"{line},1" for line in format_rows(units, range(len(units)))]
+    lines += [f"{line},2" for line in format_rows(units, [len(units) - 1], range(2))]
+    (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},till", *lines, ""]))
+    assert read_total(path, "--copies drop") == units.sum() + units[-1, :2].sum()
+
+
+def test_voided_receipt_with_an_item_twice_is_a_row_that_the_newer_export_lacks(tmp_path):
+    header, lines = f"{HEADER},receipt", [f"{DATES[0]},P{index % 3},2,R{index}" for index in range(20)]
+    voided = [f"{DATES[0]},P0,5,R99"] * 2
+    (path := tmp_path / "sales.csv").write_text("\n".join([header, *lines, *voided, header, *lines, ""]))
+    assert check_answers(path, "--overlap replace") == [40, 50]

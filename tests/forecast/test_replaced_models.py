@@ -3,6 +3,7 @@
 import datetime
 import json
 import shutil
+from unittest.mock import patch
 
 import numpy as np
 import polars as pl
@@ -12,6 +13,7 @@ from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
 from fedkin.forecast.agent_state import load_or_create_secret
 from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME, recreate_initial_parameters
+from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import compute_digest
 from tests.client.fixtures import create_federation, single_node
 from tests.forecast.test_agent import PRODUCTS, create_sales, extend_catalog, store, write_catalog
@@ -111,13 +113,17 @@ def test_opening_store_forecasts_without_the_model_of_its_erased_source(store):
     assert forecast.equals(store.read_forecast()) and not forecast.equals(copied)
 
 
-def test_first_upload_of_a_new_store_has_nothing_of_its_erased_source(store):
+@pytest.mark.parametrize("has_read_failed", [False, True])
+def test_first_upload_of_a_new_store_has_nothing_of_its_erased_source(store, has_read_failed):
     store.run_command()
     noise = upload_noise(store, SECOND_HIDDEN_NAME, 0.03)
     enroll_new_store(store, like="a")
     write_plan(datetime.date.today() + DAY)
     store.run_command(*NEW_STORE, *VOLUME)
     store.federation.cluster.admin.erase_client(store.federation.name, "a", confirm="a")
+    if has_read_failed:
+        with patch.object(Client, "get_model", side_effect=UnavailableError("no node answers")):
+            store.run_command("--credentials", "new.toml")
     store.run_command("--credentials", "new.toml")
     with Client.from_credentials("new.toml", store.directory / "reader") as client:
         parameters = client.get_model().parameters
@@ -144,15 +150,28 @@ def test_store_with_an_unreadable_secret_forecasts_without_its_replaced_model(st
     assert any("has replaced the models" in warning for warning in store.read_report()["warnings"])
 
 
-def test_store_that_has_deleted_its_damaged_secret_shares_no_further_products(store):
+@pytest.mark.parametrize("earlier_loss", [None, "marker", "state directory", "secret"])
+def test_store_that_has_deleted_its_damaged_secret_shares_no_further_products(store, earlier_loss):
     def list_shared_rows(sequence):
         return set(np.flatnonzero(store.federation.get_upload(sequence)["demand2.relative_levels"][:, 1]))
 
     store.run_command()
-    for sequence in (2, 3):
-        for path in damage_secret_files(store):
+    if earlier_loss == "marker":  # As after an upgrade.
+        (store.directory / "a.state" / "secret.created").unlink()
+    elif earlier_loss:
+        shutil.rmtree("a.state")
+        (store.directory / "a.secret").write_bytes(b"")
+        if earlier_loss == "secret":
+            (store.directory / "a.secret").unlink()
+        store.run_command(exit_code=int(earlier_loss != "secret"))
+    for _ in range(2):
+        paths = damage_secret_files(store)
+        if earlier_loss == "marker":
+            store.run_command(exit_code=1)
+        for path in paths:
             path.unlink()
         store.run_command()
+        sequence = store.federation.get_status().highest_sequence
         assert any("is lost" in warning for warning in store.read_report()["warnings"])
         assert list_shared_rows(sequence) <= list_shared_rows(1)
 
@@ -167,6 +186,7 @@ def test_only_a_copied_first_model_excuses_the_lost_secret_of_an_earlier_agent(s
         path.unlink()
     paths = store.directory / "new.state" / "secret.msgpack", store.directory / "new.secret"
     load_or_create_secret(*paths, has_uploaded=True)
+    paths[0].with_suffix(".created").unlink()
     for path in store.directory.glob("new.state/state.[01]"):
         content = json.dumps(
             json.loads(path.read_bytes().partition(b"\n")[2]) | {"format_version": 3}

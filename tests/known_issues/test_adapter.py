@@ -1,8 +1,10 @@
 """Open bugs of the PyTorch adapter."""
 
+import contextlib
+
 import pytest
 
-from fedkin import KeyConflictError
+from fedkin import ConfigurationError, KeyConflictError
 from tests.client.fixtures import create_federation, single_node
 from tests.client.torch_modules import nn, torch
 from tests.known_issues.marks import check_behavior, mark_known_issue
@@ -99,3 +101,17 @@ def test_converted_sync_of_an_earlier_release_can_be_repeated(single_node, creat
         client.sync(convert_to_parameters(module.state_dict()), key=1)
     except KeyConflictError as error:
         check_behavior(False, str(error))
+
+
+@mark_known_issue("the first start has written its parameters as often")
+def test_small_checkpoint_beside_a_loaded_first_start_is_kept_or_refused(single_node, create_federation):
+    torch.manual_seed(0)
+    module, restarted = nn.Linear(4, 1), nn.Linear(4, 1)
+    module.load_state_dict(nn.Linear(4, 1).state_dict())
+    client = create_federation(single_node, export_parameters(module)).create_client(timeout_s=60)
+    TorchAdapter(client, module).sync()
+    module.weight.data += 0.03 * torch.randn(1, 4)
+    restarted.load_state_dict(dict(module.named_parameters()))
+    with contextlib.suppress(ConfigurationError):
+        TorchAdapter(client, restarted)
+    check_behavior(torch.equal(restarted.weight, module.weight), "the last sync has replaced the checkpoint")

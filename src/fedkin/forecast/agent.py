@@ -18,6 +18,7 @@ from fedkin.forecast.agent_state import (
     load_export_record,
     load_model,
     load_or_create_secret,
+    record_secret,
     remove_replacement_secret,
     save_file,
     save_model,
@@ -136,14 +137,12 @@ class Cycle:
         state = self._client.directory.state if isinstance(self._client, Client) else None
         if state and state.format_version < _FIRST_FORMAT_WITH_COPIES:
             self._repair_secret()
-        # No sync updates the model of a store that cannot train, and none has checked a copied one yet.
-        if (
-            "cloud" not in self.candidates
-            or not self.data.is_trainable
-            or not (state and state.highest_sequence)
-        ):
+        # Before the first upload the saved model may be a copy, whose source's erasure no sync would report.
+        is_current = "cloud" in self.candidates and bool(state and state.highest_sequence)
+        if not is_current or not self.data.is_trainable:  # No sync updates it then.
             with self._report_errors("not synced"):
                 self._read_cloud_model()
+                is_current = True
         if len(self._catalog) < len(self._catalog_file):
             self._request_catalog_extension()
         self._sales = None
@@ -155,9 +154,9 @@ class Cycle:
             self._train_model()
         if (trained := self.candidates.get("trained")) is None:
             self._warnings.append("the history is too short to train on, so nothing was uploaded")
-        elif "cloud" in self.candidates and self._has_secret:
+        elif is_current and self._has_secret:
             self._sync_model(trained)
-        elif "cloud" in self.candidates:
+        elif is_current:
             with self._report_errors("not synced"):
                 self._read_cloud_model()
         return self._write_forecast()
@@ -197,6 +196,9 @@ class Cycle:
                 status.highest_sequence if status.restored_sequence is None else status.restored_sequence
             )
         self._has_forgotten_uploads = sequence > 0 and "cloud" not in self.candidates
+        if self._has_forgotten_uploads:  # The saved model would hide that from the next cycle.
+            with self._report_errors("not saved"):
+                record_secret(self._secret_path)
         if model.replacement or not model.lineage:  # It has no input that this store has trained since.
             self._discard_models(model.version, "head office")
         self._keep_model("cloud", model)

@@ -23,6 +23,8 @@ from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import remove_temporary_files, write_atomically
 from fedkin.protocol.schema import Parameters, Schema, compute_digest, load_parameters
 
+_MARKER_SUFFIX = ".created"
+
 _logger = logging.getLogger("fedkin.store")
 
 
@@ -114,20 +116,20 @@ def load_or_create_secret(
             errors.append(error)
     stored, copied = loaded.get(path), loaded.get(copy_path)
     if errors and not (stored or copied):  # The unreadable file may be the only copy.
+        record_secret(path)
         raise errors[0]
     # A replacement gives way to the original, once that is restored.
     content = min(filter(None, (stored, copied)), key=lambda each: each.is_replacement, default=None)
-    has_marker = os.path.exists(marker_path := path.with_suffix(".created"))
+    is_new = content is None
     if content is None:
-        content = _SecretFile(
-            secrets.token_bytes(SECRET_SIZE_BYTES), is_replacement=has_uploaded or has_marker
-        )
+        is_lost = has_uploaded or os.path.exists(path.with_suffix(_MARKER_SUFFIX))
+        content = _SecretFile(secrets.token_bytes(SECRET_SIZE_BYTES), is_replacement=is_lost)
     elif content.format_version == 1:
         content = _SecretFile(content.secret, list(map(normalize_code, products)))
     if content != stored:
         save_file(path, content)
-    if not (content.is_replacement or has_marker):
-        save_file(marker_path, _Version(1))
+    if is_new or not content.is_replacement:  # Release 0.4.0 has marked some secrets wrongly.
+        record_secret(path)
     copy_error = None
     if copy_path is not None and content != copied:
         try:
@@ -135,6 +137,12 @@ def load_or_create_secret(
         except ConfigurationError as error:  # The directory of the credentials may be read-only.
             copy_error = str(error)
     return StoreSecret(content.secret, content.indexed_products, content.is_replacement, copy_error)
+
+
+def record_secret(path: Path) -> None:
+    """Record that the store has had a secret at `path`, so that any later one is a replacement."""
+    if not os.path.exists(marker_path := path.with_suffix(_MARKER_SUFFIX)):
+        save_file(marker_path, _Version(1))
 
 
 def remove_replacement_secret(*paths: Path | None) -> None:

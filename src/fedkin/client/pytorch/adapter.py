@@ -82,6 +82,8 @@ class TorchAdapter(Generic[Module]):
         self._client, self._module = client, module
         self._proximal_weight, self._after_load = proximal_weight, after_load
         self._program_modes: Modes = []
+        self._undo_upload: Callable[[], None] | None = None
+        """Resets the optimizers to before the pass that an incomplete call of `fit` has uploaded."""
         with self._access_tensors():
             self._load_initial_state(keep_module, keep_unsaved_tensors)
 
@@ -277,14 +279,16 @@ class TorchAdapter(Generic[Module]):
                         if not has_uploaded():
                             undo_upload()
                         raise
+                    finally:
+                        buffers = UnsavedState(module)
+                        self._undo_upload = undo_upload if has_uploaded() else self._undo_upload
                 state = self._copy_local_state() if blend else synced_state
-                buffers = UnsavedState(module)
                 unblended = _select_unblended(
                     blend.parameters if blend else model.parameters | changed_unblended
                 )
                 with record_optimizers(module) as undo_validation:
                     # Each pass starts where the uploaded one did, since a schedule may end with that.
-                    optimizer_resets += [undo_validation, undo_upload]
+                    optimizer_resets += [undo_validation, self._undo_upload or undo_upload]
                     try:
                         result = call.select_model(blend or model)
                     finally:
@@ -295,7 +299,7 @@ class TorchAdapter(Generic[Module]):
                     ModuleStructure(module), {name: previous_state.frozen_digests[name] for name in names}
                 )
                 self._client.complete_fit(call, result)
-                self._has_private_model = True
+                self._has_private_model, self._undo_upload = True, None
         except BaseException:
             state, unblended = previous_state, _select_unblended(shared)
             buffers = buffers if has_uploaded() else previous_buffers

@@ -1,13 +1,14 @@
 """Keeps the passes that `fit` does not upload from changing the module's modes and unsaved tensors."""
 
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import TypeAlias
 
 import torch
 
 from fedkin.client.pytorch.digests import compute_tensor_digest, copy_tensor, is_readable
 from fedkin.client.pytorch.loading import BASE_ATTRIBUTE_NAMES, is_library_code, load_tensors
+from fedkin.client.pytorch.snapshots import Snapshot, has_equal_bits
 from fedkin.client.pytorch.structure import ModuleStructure
 from fedkin.protocol.errors import ConfigurationError
 
@@ -16,7 +17,8 @@ Modes: TypeAlias = list[tuple[torch.nn.Module, bool]]
 
 MAX_COPIED_FROZEN_BYTES = 2**30
 """Larger backbones are only verified, except in layers whose `train` method may change them."""
-_INTEGER_DTYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
+MAX_COPIED_ATTRIBUTE_BYTES = 2**22
+"""For each layer."""
 
 
 def list_modes(module: torch.nn.Module) -> Modes:
@@ -73,7 +75,7 @@ class FrozenTensors:
         changed = {
             key: self._copies[name]
             for name, key in structure.find_keys([name for name in names if name in self._copies]).items()
-            if not _has_equal_bits(structure.tensors[key].cpu(), self._copies[name])
+            if not has_equal_bits(structure.tensors[key].cpu(), self._copies[name])
         }
         load_tensors(structure, changed)
 
@@ -113,49 +115,31 @@ class UnsavedState:
 
 
 class _LayerSnapshot:
-    """The objects that a layer refers to, and the values of the tensors that are no views of saved ones."""
+    """Large attributes are left alone, and then so are the others, which may describe them."""
 
     def __init__(self, layer: torch.nn.Module, persistent_addresses: Collection[int]) -> None:
-        self._layer, self._attributes = layer, _select_own_attributes(layer)
+        def is_helper(value: object) -> bool:
+            return type(value).__module__ == type(layer).__module__ and not is_library_code(type(value))
+
+        self._layer = layer
         self._buffers = {
             name: buffer
             for name, buffer in layer._buffers.items()
             if name in layer._non_persistent_buffers_set
         }
-        self._copies = [
-            (tensor, tensor.detach().clone())
-            for tensor in (*self._buffers.values(), *self._attributes.values())
-            if isinstance(tensor, torch.Tensor)
-            and is_readable(tensor)
-            and tensor.untyped_storage().data_ptr() not in persistent_addresses
-        ]
+        self._snapshots = [Snapshot((), persistent_addresses)]
+        self._snapshots[0].add_value(tuple(self._buffers.values()), is_helper)
+        base_ids = {id(vars(layer).get(name)) for name in BASE_ATTRIBUTE_NAMES}
+        attributes = Snapshot(base_ids, persistent_addresses, MAX_COPIED_ATTRIBUTE_BYTES)
+        with suppress(OverflowError):
+            attributes.add_value(vars(layer), is_helper)
+            self._snapshots.append(attributes)
 
     def restore_values(self) -> None:
-        """Put the original tensors back, with their storages, which other tensors may share."""
-        for name in _select_own_attributes(self._layer).keys() - self._attributes.keys():
-            del vars(self._layer)[name]
-        vars(self._layer).update(self._attributes)
         for name, original in self._buffers.items():
             self._layer._buffers[name] = original
-        for tensor, values in self._copies:
-            if _has_equal_bits(tensor, values):
-                continue
-            if (tensor.shape, tensor.dtype) == (values.shape, values.dtype) and 0 not in tensor.stride():
-                tensor.data.copy_(values)
-            else:
-                tensor.data = values.clone()
-
-
-def _select_own_attributes(layer: torch.nn.Module) -> dict[str, object]:
-    return {name: value for name, value in vars(layer).items() if name not in BASE_ATTRIBUTE_NAMES}
-
-
-def _has_equal_bits(tensor: torch.Tensor, other: torch.Tensor) -> bool:
-    """`torch.equal` is not implemented for every dtype, and is false for NaN."""
-    dtype = _INTEGER_DTYPES.get(tensor.dtype.itemsize, tensor.dtype)
-    return tensor.dtype == other.dtype and torch.equal(
-        *(each.detach().resolve_conj().resolve_neg().view(dtype) for each in (tensor, other))
-    )
+        for snapshot in self._snapshots:
+            snapshot.restore_values()
 
 
 def _has_mode_code(layer: torch.nn.Module) -> bool:

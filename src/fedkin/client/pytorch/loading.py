@@ -1,10 +1,12 @@
 """Writes values into a module in place, and finds the load code that this bypasses."""
 
 import copy
-import inspect
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
 
 import torch
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 from fedkin.client.pytorch.digests import compute_object_digest, has_equal_values
 from fedkin.client.pytorch.structure import ModuleStructure, mark_internal_read, read_state_dict
@@ -61,29 +63,44 @@ def list_load_code(structure: ModuleStructure) -> Iterator[str]:
             if not is_library_code(function):
                 yield getattr(function, "__qualname__", type(function).__name__)
         has_setter = type(layer).set_extra_state is not torch.nn.Module.set_extra_state
-        if has_setter and _may_derive_values(layer):
+        if has_setter and _may_derive_values(layer, structure):
             yield f"{type(layer).__name__}.set_extra_state"
 
 
-def _may_derive_values(layer: torch.nn.Module) -> bool:
+class _ParameterReads(TorchFunctionMode):
+    """Notices a call that returns values of one of `parameters`, as opposed to its shape or device."""
+
+    def __init__(self, parameters: Iterable[torch.Tensor]) -> None:
+        super().__init__()
+        self._parameter_ids, self.has_read = set(map(id, parameters)), False
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = function(*args, **(kwargs or {}))
+        if isinstance(result, torch.Tensor | float | list):
+            self.has_read |= not self._parameter_ids.isdisjoint(map(id, tree_leaves((args, kwargs))))
+        return result
+
+
+def _may_derive_values(layer: torch.nn.Module, structure: ModuleStructure) -> bool:
     """Whether the effect of `set_extra_state` on a copy of `layer` depends on any parameter.
 
-    The copy includes the layers that its attributes refer to, but not those of a closure or a global name.
+    The copy includes the layers that its attributes refer to. A function or a weak reference still leads to
+    the original ones.
     """
+    reads = _ParameterReads(structure.layers[""].parameters())
 
     def compute_effect(changes_parameters: bool) -> str:
         copies: dict[int, object] = {}
         duplicate = copy.deepcopy(layer, copies)
         parameters = [each for each in copies.values() if isinstance(each, torch.nn.Parameter)]
-        if not parameters:
-            return ""
         state = copy.deepcopy(duplicate.get_extra_state())
         for parameter in parameters if changes_parameters else ():
             parameter.mul_(-2).add_(1)
-        duplicate.set_extra_state(state)
+        with reads:
+            duplicate.set_extra_state(state)
         for parameter in parameters:
             parameter.zero_()
-        attributes = [{**vars(each), **each._buffers} for each in duplicate.modules()]
+        attributes = [{**vars(each), **each._buffers} for each in duplicate.modules() if parameters]
         return compute_object_digest(
             [
                 compute_object_digest(each[name])
@@ -94,11 +111,7 @@ def _may_derive_values(layer: torch.nn.Module) -> bool:
         )
 
     try:
-        variables = inspect.getclosurevars(inspect.unwrap(type(layer).set_extra_state))
-        values = (*variables.nonlocals.values(), *variables.globals.values())
-        if any(isinstance(value, torch.nn.Module | torch.nn.Parameter) for value in values):
-            return True
         with torch.no_grad(), mark_internal_read():
-            return compute_effect(False) != compute_effect(True)
+            return compute_effect(False) != compute_effect(True) or reads.has_read
     except Exception:  # The methods are the program's.
-        return bool(list(layer.parameters()))
+        return reads.has_read or bool(list(layer.parameters()))

@@ -1,73 +1,26 @@
 """Undoes the steps that the passes of `fit` take in the program's optimizers, wrappers and schedulers."""
 
 import gc
-from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from typing import Any
 from weakref import WeakKeyDictionary
 
-import numpy as np
 import torch
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
-from fedkin.client.pytorch.digests import is_readable
+from fedkin.client.pytorch.snapshots import Snapshot
 
 _step_callbacks: set[Callable[[Optimizer], None]] = set()
 
 
-class _Snapshot:
-    """The attributes of an object, and the contents of the containers and tensors in them.
-
-    `load_state_dict` would replace `param_groups`, which wrappers share, and cast the state's dtypes.
-    """
-
-    def __init__(self, owner: object, excluded_ids: Collection[int]) -> None:
-        self._contents: list[tuple[Any, Any]] = []
-        self._visited_ids = {id(owner), *excluded_ids}
-        if isinstance(owner, Optimizer):
-            self._add_value(vars(owner).get("state"), includes_objects=True)
-        self._add_value(vars(owner), includes_objects=False)
-
-    def restore_values(self) -> None:
-        for target, content in self._contents:
-            if isinstance(target, torch.Tensor):
-                if (target.shape, target.dtype) == (content.shape, content.dtype) and is_readable(target):
-                    target.detach().copy_(content)
-                else:
-                    target.data = content.clone()
-            elif isinstance(target, np.ndarray):
-                target[...] = content
-            elif isinstance(target, dict):
-                for key in [key for key in target if key not in content]:
-                    del target[key]
-                target.update(content)
-            elif isinstance(target, list):
-                target[:] = content
-            else:
-                target.clear()
-                (target.update if isinstance(target, set) else target.extend)(content)
-
-    def _add_value(self, value: Any, includes_objects: bool) -> None:
-        if id(value) in self._visited_ids:
-            return
-        self._visited_ids.add(id(value))
-        members: Collection[Any] = ()
-        if isinstance(value, torch.Tensor):
-            self._contents.append((value, value.detach().clone()))
-        elif isinstance(value, np.ndarray) and value.flags.writeable:
-            self._contents.append((value, value.copy()))
-        elif isinstance(value, dict):
-            self._contents.append((value, content := dict(value)))
-            members = content.values()
-        elif isinstance(value, list | deque | set):
-            self._contents.append((value, members := list(value)))
-        elif isinstance(value, tuple):
-            members = value
-        elif not callable(value) and (includes_objects or hasattr(type(value), "state_dict")):
-            members = [vars(value)] if hasattr(value, "__dict__") else []
-        for member in members:
-            self._add_value(member, includes_objects)
+def _take_snapshot(owner: object, excluded_ids: Collection[int]) -> Snapshot:
+    """`load_state_dict` would replace `param_groups`, which wrappers share, and cast the state's dtypes."""
+    snapshot = Snapshot({id(owner), *excluded_ids})
+    if isinstance(owner, Optimizer):
+        snapshot.add_value(vars(owner).get("state"), lambda _: True)
+    snapshot.add_value(vars(owner), lambda value: hasattr(type(value), "state_dict"))
+    return snapshot
 
 
 @contextmanager
@@ -79,13 +32,13 @@ def record_optimizers(module: torch.nn.Module) -> Iterator[Callable[[], None]]:
     tensor_ids = {*map(id, module.parameters()), *map(id, module.buffers())}
     owners = _find_optimizers(tensor_ids)
     owner_ids = set(map(id, owners))
-    snapshots = [_Snapshot(owner, tensor_ids | owner_ids) for owner in owners]
-    late_snapshots: WeakKeyDictionary[Optimizer, _Snapshot] = WeakKeyDictionary()
+    snapshots = [_take_snapshot(owner, tensor_ids | owner_ids) for owner in owners]
+    late_snapshots: WeakKeyDictionary[Optimizer, Snapshot] = WeakKeyDictionary()
 
     def add_optimizer(optimizer: Optimizer) -> None:
         is_known = id(optimizer) in owner_ids or optimizer in late_snapshots
         if not is_known and _has_parameters(optimizer, tensor_ids):
-            late_snapshots[optimizer] = _Snapshot(optimizer, tensor_ids | owner_ids)
+            late_snapshots[optimizer] = _take_snapshot(optimizer, tensor_ids | owner_ids)
 
     def reset_states() -> None:
         module.zero_grad()

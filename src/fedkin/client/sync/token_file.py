@@ -72,8 +72,9 @@ class TokenFile:
         """Raises `OSError`."""
         write_atomically(self.path, msgspec.json.encode(tokens), 0o600)
         if self._copy_path:
+            lock_path = self._copy_path.with_suffix(f"{COPY_SUFFIX}.lock")
             # The directory of the credentials may be read-only.
-            with suppress(OSError), closing(FileLock.acquire(self._copy_path.parent, _COPY_LOCK_TIMEOUT_S)):
+            with suppress(OSError), closing(FileLock.acquire(lock_path, _COPY_LOCK_TIMEOUT_S)):
                 if copied := self._read_file(self._copy_path):  # Another state directory may have renewed.
                     tokens = tokens.add_previous(*copied.list_tokens())
                 write_atomically(self._copy_path, msgspec.json.encode(tokens), 0o600)

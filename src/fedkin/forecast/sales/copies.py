@@ -9,6 +9,7 @@ from fedkin.forecast.sales.column_choice import Columns
 from fedkin.forecast.sales.options import SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, remove_rows
+from fedkin.forecast.sales.text_columns import match_pattern
 
 # With fewer different units, every line of a day's receipts can occur twice by chance.
 _MIN_DISTINCT_UNITS_COUNT = 4
@@ -18,6 +19,7 @@ _DAILY_TOTALS_DAY_SHARE = 2 / 3
 """With one row for each product on this share of its days, a file has daily totals, not single sales."""
 _MIN_KEY_COUNT = 10
 """Fewer lines can all have different values by chance."""
+_MIN_JOINED_RECEIPT_SHARE = 0.5
 _SAMPLE_ROW_COUNT = 2**14
 _LINE_COLUMNS = ("store", "receipt", "date", "product", "units", "price", "is_subtracted")
 
@@ -32,19 +34,24 @@ def remove_repeated_rows(
     if options.copies == "keep":
         return rows, issues
     # Rows that differ in a status or a type, such as a sale and its void, are no copies.
-    line_names, text_names = [*_LINE_COLUMNS, *map(str, columns.kinds)], [*map(str, columns.text_indexes)]
+    line_names = [*_LINE_COLUMNS, *map(str, columns.kinds)]
     if rows["receipt"].count():
-        is_copy = _find_returning_receipts(rows, [*line_names, "time"])
+        is_copy = _find_returning_receipts(rows, [*line_names, "date_text", "time"])
         rows, removed = remove_copies(
             rows, is_copy, "an earlier row of its receipt, above other receipts", options
         )
     else:
-        is_copy = _find_repeated_totals(rows, block_rows, [*map(str, columns.kinds), *text_names])
+        # A till or a line has a whole number. An amount has decimals, and rises with the units.
+        numbers = [
+            name for name in map(str, columns.number_indexes) if not match_pattern(rows[name], "[.,]").any()
+        ]
+        labels = [*map(str, (*columns.kinds, *columns.text_indexes)), *numbers]
+        is_copy = _find_repeated_totals(rows, block_rows, labels)
         reason = "a later row for its product and day, although other days have only one"
         rows, removed = remove_copies(rows, is_copy, reason, options)
     issues += removed
     keys = rows.select(line_names).hash_rows()
-    if not (is_repeated := find_duplicates(keys, keys.filter(rows["units"] > 0))).any():
+    if not (is_repeated := find_duplicates(keys, keys.filter(rows["units"] != 0))).any():
         return rows, issues
     # The first rows, and the receipts with a repeated line, show what a column means.
     is_examined = is_repeated | (pl.int_range(rows.height, eager=True) < _SAMPLE_ROW_COUNT)
@@ -54,14 +61,10 @@ def remove_repeated_rows(
     names = {str(index): headers[index] for index in (*columns.text_indexes, *columns.number_indexes)}
     for name, header in (names | {"receipt": "receipt"}).items():
         lines = rows.select("units", value=name, key=keys, receipt=receipts).with_row_index()
-        lines = lines.filter(is_examined, pl.col("units") > 0, pl.col("value").is_not_null())
+        lines = lines.filter(is_examined, pl.col("units") != 0, pl.col("value").is_not_null())
         if not (copies := _find_repeated_ids(lines)).is_empty():
             reason = f"an earlier row with the same {header!r}"
-        elif (
-            rows["receipt"].count()
-            and name in text_names
-            and not (copies := _find_joined_lines(lines)).is_empty()
-        ):
+        elif rows["receipt"].count() and not (copies := _find_joined_lines(lines)).is_empty():
             reason = f"the same line in its receipt, under another {header!r}"
         else:
             continue
@@ -187,10 +190,13 @@ def _find_repeated_ids(lines: pl.DataFrame) -> pl.DataFrame:
 
 
 def _find_joined_lines(lines: pl.DataFrame) -> pl.DataFrame:
-    """Return the rows under a receipt's later `value`, such as a second payment, if all repeat a line."""
+    """Return the rows under a receipt's later `value`, such as a second payment, if most repeat lines."""
     is_later = pl.col("value") != pl.col("value").first().over("receipt")
+    is_repeated = pl.col("key").is_in(lines.filter(~is_later)["key"].implode())
     later = lines.filter(is_later)
-    return later if later["key"].is_in(lines.filter(~is_later)["key"].implode()).all() else lines.clear()
+    joined = later.filter(is_repeated.all().over("receipt"))
+    is_usual = joined["receipt"].n_unique() >= _MIN_JOINED_RECEIPT_SHARE * later["receipt"].n_unique()
+    return joined if is_usual else lines.clear()
 
 
 def _count_copies(rows: pl.DataFrame, keys: pl.Series, is_counted: pl.Expr) -> pl.DataFrame:

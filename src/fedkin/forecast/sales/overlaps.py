@@ -86,7 +86,8 @@ def remove_overlaps(
     days = days.with_columns(is_replaced=days["index"].is_in(sales["index"].filter(masks[overlap]).implode()))
     is_outdated = pl.col("is_replaced").mean().over("block", "date") >= _MIN_CONFIRMED_SHARE
     # The newer export of a day lacks a sale that was voided, and one from before the start of its range.
-    lacking = days.filter(is_outdated, ~pl.col("index").is_in(sales["index"].implode()))
+    shared = sales.filter(pl.col("block").n_unique().over("key") > 1)
+    lacking = days.filter(is_outdated, ~pl.col("index").is_in(shared["index"].implode()))
     rows = rows.with_columns(is_lacking=select_rows(lacking) & (pl.col("units") != 0))
     is_replaced = select_rows(days.filter("is_replaced"))
     rows, replaced = remove_rows(rows, [("a newer row that replaces it", "product", is_replaced)])

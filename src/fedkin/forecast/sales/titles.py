@@ -123,13 +123,17 @@ def _find_day_starts(rows: pl.DataFrame) -> set[int]:
 
 
 def _has_restart(rows: pl.DataFrame, first_rows: list[int]) -> bool:
-    """Return whether a sale in `first_rows` returns to an earlier day, or repeats a product of its day."""
-    day = pl.col("day")
+    """Return whether sales return to an earlier day or repeat a product's day only across `first_rows`."""
     sales = rows.select("row", "product", day=edit_texts(rows["date"], remove_times)).filter(rows["is_sale"])
-    is_restart = (~day.is_first_distinct() & (day != day.shift())) | ~pl.struct(
-        day, "product"
-    ).is_first_distinct()
-    return bool(sales.sort("row").select((is_restart & pl.col("row").is_in(first_rows)).any()).item())
+    sales = sales.sort("row").with_columns(page=pl.col("row").is_in(first_rows).cum_sum())
+
+    def has_repetition(*group: str) -> bool:
+        day = pl.struct("day", *group)
+        is_return = ~day.is_first_distinct() & (day != day.shift())
+        is_repeated = pl.struct("day", "product", *group).is_duplicated()
+        return bool(sales.select((is_return | is_repeated).any()).item())
+
+    return has_repetition() and not has_repetition("page")
 
 
 def _is_only_date(text: str) -> bool:

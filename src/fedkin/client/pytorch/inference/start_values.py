@@ -76,7 +76,7 @@ class StartValues:
         variance 1 / (n - 1). A partly fixed initialization does too, but is as close to the first start.
         Before the first upload, `synced` may be the first start's values.
         A parameter in `_fixed_names` has no random part, so its correlation suffices.
-        Few values show no correlation, so one that was written more often than at the first start counts too.
+        Few values show no correlation, so there a higher write count than at the first start suffices.
         """
         layers: dict[str, list[tuple[str, int, float, float]]] = {}
         loaded_names = []
@@ -107,7 +107,8 @@ class StartValues:
             min_correlation = max(_MIN_CORRELATION, _MIN_STANDARD_DEVIATIONS / math.sqrt(weight))
             if correlation > min_correlation and closer_fraction > _MIN_CLOSER_FRACTION:
                 return [row[0] for row in rows]
-        return loaded_names
+        value_count = sum(min(each.numel(), _SAMPLE_SIZE) for each in parameters.values())
+        return loaded_names if value_count < (_MIN_STANDARD_DEVIATIONS / _MIN_CORRELATION) ** 2 else []
 
 
 def _count_writes(tensor: torch.Tensor) -> int:

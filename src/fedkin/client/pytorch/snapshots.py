@@ -1,0 +1,93 @@
+"""Restores the contents of containers, tensors and objects in place."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Collection
+from typing import Any
+
+import numpy as np
+import torch
+
+from fedkin.client.pytorch.digests import is_readable
+
+_INTEGER_DTYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
+_MEMBER_SIZE_BYTES = 64
+
+
+class Snapshot:
+    """Skips the objects of `excluded_ids`, and tensors whose storage is at one of `excluded_addresses`."""
+
+    def __init__(
+        self,
+        excluded_ids: Collection[int],
+        excluded_addresses: Collection[int] = (),
+        max_bytes: float = math.inf,
+    ) -> None:
+        self._contents: list[tuple[Any, Any]] = []
+        self._visited_ids, self._excluded_addresses = set(excluded_ids), excluded_addresses
+        self._remaining_bytes = max_bytes
+
+    def add_value(self, value: Any, includes_object: Callable[[object], bool]) -> None:
+        """Copy `value` and its members. Raises `OverflowError` beyond `max_bytes`."""
+        if id(value) in self._visited_ids:
+            return
+        self._visited_ids.add(id(value))
+        members: Collection[Any] = ()
+        if isinstance(value, torch.Tensor):
+            if not (is_readable(value) and value.untyped_storage().data_ptr() in self._excluded_addresses):
+                self._reserve_bytes(value.numel() * value.element_size())
+                self._contents.append((value, value.detach().clone()))
+        elif isinstance(value, np.ndarray) and value.flags.writeable:
+            self._reserve_bytes(value.nbytes)
+            self._contents.append((value, value.copy()))
+        elif isinstance(value, dict):
+            self._contents.append((value, content := dict(value)))
+            members = content.values()
+        elif isinstance(value, list | deque | set):
+            self._contents.append((value, members := list(value)))
+        elif isinstance(value, tuple):
+            members = value
+        elif not callable(value) and hasattr(value, "__dict__") and includes_object(value):
+            members = [vars(value)]
+        self._reserve_bytes(_MEMBER_SIZE_BYTES * len(members))
+        for member in members:
+            self.add_value(member, includes_object)
+
+    def restore_values(self) -> None:
+        for target, content in self._contents:
+            if isinstance(target, torch.Tensor):
+                _restore_tensor(target, content)
+            elif isinstance(target, np.ndarray):
+                target[...] = content
+            elif isinstance(target, dict):
+                for key in [key for key in target if key not in content]:
+                    del target[key]
+                target.update(content)
+            elif isinstance(target, list):
+                target[:] = content
+            else:
+                target.clear()
+                (target.update if isinstance(target, set) else target.extend)(content)
+
+    def _reserve_bytes(self, size_bytes: int) -> None:
+        self._remaining_bytes -= size_bytes
+        if self._remaining_bytes < 0:
+            raise OverflowError("the values exceed max_bytes")
+
+
+def has_equal_bits(tensor: torch.Tensor, other: torch.Tensor) -> bool:
+    """`torch.equal` is not implemented for every dtype, and is false for NaN."""
+    dtype = _INTEGER_DTYPES.get(tensor.dtype.itemsize, tensor.dtype)
+    return tensor.dtype == other.dtype and torch.equal(
+        *(each.detach().resolve_conj().resolve_neg().view(dtype) for each in (tensor, other))
+    )
+
+
+def _restore_tensor(tensor: torch.Tensor, values: torch.Tensor) -> None:
+    """Keep the storage if possible, since other tensors may share it."""
+    is_dense = is_readable(tensor) and (tensor.shape, tensor.dtype) == (values.shape, values.dtype)
+    if is_dense and 0 not in tensor.stride():
+        with torch.inference_mode(tensor.is_inference()):
+            tensor.data.copy_(values)
+    elif not (tensor.is_meta or (is_dense and has_equal_bits(tensor, values))):
+        tensor.data = values.clone()
