@@ -33,6 +33,19 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | Lead | Evidence |
 |---|---|
 
+## Client library
+
+| Lead | Evidence |
+|---|---|
+| `fit` uploads before it raises for a module from `torch.export`. It could raise first | Seen |
+| An older copy of a state directory reuses sequences after a restore. It could jump to `sequence_floor`, and state its own sequence for the report | Read |
+| With the module as an argument, the conversions could omit all counters and keep `num_batches_tracked` loadable | Read |
+| A repeated `fit` could see a buffer that was set to its present value by its `_version`, and `local-tensors.pt` could have a copy beside the credentials | Read |
+| After a rollback, `keep_module=True` replaces training that no `state_dict()` has read without saving it, and `keep_module=False` advises `True` for a checkpoint that is replaced either way | Seen |
+| A first upload that is pending at the erasure of its copied model's source stops the agent's reads of that model | Read |
+| The sales reader takes a discount's name or a serial number on a second equal item for a second payment, and asks | Seen |
+| The catalog could tell a dated title from a product that has never sold | Seen |
+
 ## Store agent
 
 | Lead | Evidence |

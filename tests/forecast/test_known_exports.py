@@ -282,3 +282,12 @@ def test_voided_receipt_with_an_item_twice_is_a_row_that_the_newer_export_lacks(
     voided = [f"{DATES[0]},P0,5,R99"] * 2
     (path := tmp_path / "sales.csv").write_text("\n".join([header, *lines, *voided, header, *lines, ""]))
     assert check_answers(path, "--overlap replace") == [40, 50]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_single_sales_of_a_store_with_few_a_day_need_no_answer(tmp_path, seed):
+    generator = np.random.default_rng(seed)
+    dates = np.repeat(np.datetime64("2024-01-01") + np.arange(120), generator.integers(2, 8, 120))
+    units = generator.integers(1, 4, len(dates))
+    lines = [f"{date},P{generator.integers(60)},{count}" for date, count in zip(dates, units, strict=True)]
+    assert read_total(write_lines(tmp_path / "sales.csv", lines)) == units.sum()

@@ -2,8 +2,10 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from fedkin.protocol.messages import FederationSettings
-from fedkin.server.state.storage_usage import StorageUsage
+from fedkin.server.state.storage_usage import StorageUsage, _exclude_pending_uploads
 
 
 def create_runtime(federation_id, upload_count):
@@ -37,3 +39,13 @@ def test_refusal_by_share_ends_as_soon_as_a_quorum_has_space():
     assert "nearly full" in usage.find_refusal(large)
     statuses[1].disk_usage = 0.1
     assert usage.find_refusal(large) is None
+
+
+@pytest.mark.parametrize(("horizon", "expected_count"), [(1000, 0), (1600, 590), (1999, 989), (2000, 990)])
+def test_uploads_that_expire_during_a_backfill_no_longer_count(horizon, expected_count):
+    """Of 1,050 imported uploads with the ids from 1,001, the last 50 and 10 pinned ones have arrived."""
+    backfill = SimpleNamespace(base=SimpleNamespace(upload_id=1000, upload_count=1000), id_offset=1000)
+    imported = SimpleNamespace(summary=SimpleNamespace(upload_count=1050, retained_count=1050))
+    federation = SimpleNamespace(lifecycle=SimpleNamespace(pending_backfill=backfill, imported=imported))
+    retention = SimpleNamespace(upload_horizon=horizon, pinned_upload_ids=bytes(8 * 10))
+    assert _exclude_pending_uploads(federation, retention, 990) == expected_count

@@ -145,10 +145,12 @@ def _find_repeated_totals(rows: pl.DataFrame, block_rows: list[int], label_names
     is_whole = pl.col("date").is_in(whole_days["date"].implode())
     is_copy = is_whole & ~pl.col("key").is_last_distinct()
     day_keys = rows.select("store", "product", "date", "is_subtracted", block=blocks).hash_rows()
-    plain_share = (
-        _count_copies(rows, day_keys, pl.lit(is_sale)).select(repeated_count.is_null().mean()).item()
+    # Single sales repeat a product on most days once a day's squared count reaches the product count.
+    has_daily_totals = (repeated_count.is_null().mean() >= _DAILY_TOTALS_DAY_SHARE) & (
+        pl.coalesce(product_count, "len").cast(pl.Float64).pow(2).mean()
+        >= rows["product"].filter(is_sale).n_unique()
     )
-    if plain_share and plain_share >= _DAILY_TOTALS_DAY_SHARE:
+    if _count_copies(rows, day_keys, pl.lit(is_sale)).select(has_daily_totals).item():
         # A row with another price or label is another sale, and so is one product's row with other units.
         is_partial = pl.col("date").is_in(days.filter("is_restarted", repeated_count > 1)["date"].implode())
         is_copy |= is_partial & ~pl.struct("key", "label").is_last_distinct()

@@ -202,9 +202,13 @@ def _exclude_pending_uploads(federation: Federation, retention: Retention, expir
     backfill, progress = federation.lifecycle.pending_backfill, federation.lifecycle.imported
     if not (backfill and progress and (summary := progress.summary) and summary.retained_count):
         return expired_count
-    if retention.upload_horizon >= backfill.base.upload_id + backfill.id_offset:
+    horizon, pinned_count = _get_retention_key(retention)
+    if (id_count := backfill.base.upload_id + backfill.id_offset - horizon) <= 0:
         return expired_count
-    return min(expired_count, max(0, summary.upload_count - summary.retained_count))
+    # Those that have expired since no longer count. Other federations' ids make this an upper bound.
+    later_count = summary.upload_count - backfill.base.upload_count
+    retained_count = min(summary.retained_count, pinned_count + id_count + later_count)
+    return min(expired_count, max(0, summary.upload_count - retained_count))
 
 
 def _get_retention_key(retention: Retention) -> tuple[int, int]:
