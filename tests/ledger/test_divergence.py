@@ -398,7 +398,7 @@ async def test_superseded_node_applies_the_whole_entry_before_it_exits(tmp_path)
     nodes[0].incarnation = 1
     node.config, node.archive, node.stale_reads = SimpleNamespace(node_index=0), Mock(), Mock()
     node.context = SimpleNamespace(incarnation=1, state=replica.state, registry=Mock())
-    node._catch_up, node.logs = Mock(), Mock(is_acting=True)
+    node._catch_up, node._purge, node.logs = Mock(), Mock(), Mock(is_acting=True)
     records = [IncarnationRecord(0, 1, 7), IncarnationRecord(1, nodes[1].incarnation, 8)]
     entry = encode_entry(bytes(16), list(map(msgspec.msgpack.encode, records)))
     initial_digest = replica.state.cluster.digest

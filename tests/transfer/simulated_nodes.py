@@ -42,6 +42,7 @@ class SimulatedNode(LedgerDriver):
         state, schema = self.replica.state, Schema(self.federation.definition.tensors)
         self.admin = Mock(read_federation=AsyncMock(side_effect=state.federations.get))
         self.coordinator = Mock(store_payloads=self._store_payloads)
+        self.storage = Mock(get_storage_bytes=Mock(return_value=0))
         self.context = SimpleNamespace(
             replica=self.replica,
             state=state,
