@@ -377,10 +377,11 @@ def test_last_pass_of_a_finite_schedule_is_validated(single_node, create_federat
 
 
 def test_call_that_is_interrupted_in_its_upload_keeps_the_attributes_of_its_pass(create_program):
-    program = create_program(WarmingLayer)
+    program, expected = (create_program(WarmingLayer) for _ in range(2))
     with (
         patch.object(program.adapter, "_load_synced_model", raise_interrupt),
         pytest.raises(KeyboardInterrupt),
     ):
         program.fit_module()
-    assert program.fit_module().receipt.sequence == program.module.step_count == 1
+    assert program.fit_module().receipt.sequence == expected.sync_module().receipt.sequence
+    assert program.module.step_count == expected.module.step_count
