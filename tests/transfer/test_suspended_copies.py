@@ -401,3 +401,10 @@ def test_token_that_is_enrolled_during_a_suspension_has_its_lifetime(first, name
     resume_federation(first, name)
     client = RawClient(first, credentials.token, f"/v1/federations/{name}/clients/new")
     assert client.send("GET", "/model").status == 200
+
+
+def test_repeated_restore_into_an_empty_cluster_needs_no_training_statement(first, second, name, path):
+    suspend_federation(first, name)
+    for _ in range(2):
+        transfer.restore_federation(second.admin, path, replaces=True)
+    second.admin.resume_federation(name, confirm=name)

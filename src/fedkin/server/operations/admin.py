@@ -107,7 +107,7 @@ class AdminService:
             list(branches),
             len(tensor_list),
             len(shape_list),
-            bool(deletions and old and (old.lifecycle.phase != "importing" or old.lifecycle.is_replacement)),
+            bool(deletions and old and _is_replacement(old, source_id)),
             list(source_endpoints),
             sketch_seed,
         )
@@ -229,6 +229,17 @@ class AdminService:
 def create_deletion_record(federation: Federation) -> DeletionRecord:
     lifecycle = federation.lifecycle
     return DeletionRecord(federation.name, lifecycle.import_position, lifecycle.phase, lifecycle.history_key)
+
+
+def _is_replacement(old: Federation, source_id: str | None) -> bool:
+    """An import that starts again, or repeats an unresumed one of the same backup, replaces no more."""
+    lifecycle = old.lifecycle
+    is_repetition = (
+        lifecycle.imported and lifecycle.imported.source_id == source_id and lifecycle.generation == 1
+    )
+    return lifecycle.is_replacement or not (
+        lifecycle.phase == "importing" or (lifecycle.phase == "suspended" and is_repetition)
+    )
 
 
 def _create_credential_conflict(name: str, action: str) -> ConflictError:
