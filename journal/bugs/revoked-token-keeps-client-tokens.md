@@ -21,3 +21,9 @@ failure that demanded the revocation without a question.
 **Cost and limits.** Scripts need one of the options. The HTTP route leaves client tokens valid, and the Python call
 returns their ids. Entries that the full log has dropped are missed, and so are tokens that an owner has set through a
 restore.
+
+**Bugs of this fix**, all found by an independent tester (a model) of it. The list went by the federation's name, so
+`--revoke-clients` revoked the clients of an unrelated namesake: it now compares `origin_id`. It lacked the clients of an
+earlier token of the same name, which no command could select, and those of a moved federation, which it now names and
+cannot revoke. `test_revocation_names_the_clients_of_an_earlier_namesake_and_of_a_move_but_of_no_other_origin` covers them.
+A federation that was restored elsewhere and deleted here is still missed.

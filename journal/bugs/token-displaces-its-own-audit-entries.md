@@ -20,3 +20,7 @@ entry alone fails, since one old entry would then permit the whole flood.
 **Cost and limits.** One named token can enroll only about 18 MiB of client ids in a month. Downloads are not refused,
 since audits make many. An owner can fill the rest of the log with further tokens, and in a log that is already full,
 other tokens' requests displace the largest group as before.
+
+**A gap of this fix**, which an independent tester (a model) of it found: many large concurrent requests all passed the
+check before the first was committed. Each node now logs one token's changes one at a time.
+`test_concurrent_requests_cannot_pass_the_check_for_a_flood_together` shows it.

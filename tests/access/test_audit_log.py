@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -130,6 +131,29 @@ def test_token_cannot_displace_its_own_audit_entry():
         assert read_entries(cluster, actor="a", client_ids=["a"])
         responses[-1].assert_error(403, "permission_denied", "audit log")
         cluster.admin.revoke_token("a")
+
+
+def test_concurrent_requests_cannot_pass_the_check_for_a_flood_together():
+    statements = """
+import asyncio
+from fedkin.ledger import audit_log
+from fedkin.ledger.ledger import Ledger
+
+async def commit(self, record, *arguments, original=Ledger.commit, **options):
+    if len(getattr(getattr(record, "entry", None), "client_ids", ())) > 1:
+        await asyncio.sleep(0.3)
+    return await original(self, record, *arguments, **options)
+
+audit_log.MAX_LOG_BYTES, Ledger.commit = 40_000, commit
+"""
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        clusters.create_federation(cluster)
+        sender = RawClient(cluster, cluster.admin.create_token("x", "operator")[0], "/v1/federations/chain")
+        assert sender.send("DELETE", "/clients/a/credential").status in (202, 204)
+        body = json.dumps({"token_hashes": {f"{index:064}": "invalid" for index in range(60)}}).encode()
+        with ThreadPoolExecutor(24) as executor:
+            list(executor.map(lambda _: sender.send("POST", "/credentials", body), range(24)))
+        assert read_entries(cluster, actor="x", client_ids=["a"])
 
 
 def test_changes_that_are_mostly_old_do_not_count_as_a_flood(monkeypatch):

@@ -12,9 +12,10 @@ from fedkin.client.admin import AdminClient
 from fedkin.client.admin.api import ChangePendingError
 from fedkin.cluster.local.node_process import wait_until
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
+from fedkin.ledger.records import AuditRecord, TokenRecord, TokenRevocationRecord
 from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT
 from fedkin.ledger.tokens import Token
+from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.tokens import TOKEN_ID_LENGTH
 from fedkin.testing import LocalCluster
@@ -343,7 +344,7 @@ def test_token_can_revoke_itself_or_its_creator(tmp_path, caller, is_archive_fai
                 alice.revoke_token("job")
         with AdminClient(cluster.endpoints, tokens[caller]) as admin:
             if not is_archive_failing:
-                descendants, issued_ids = admin.revoke_token("alice")
+                descendants, issued_ids, _ = admin.revoke_token("alice")
                 assert ([each.name for each in descendants], issued_ids) == (["job"], {"chain": ["a"]})
             else:
                 with (
@@ -352,6 +353,45 @@ def test_token_can_revoke_itself_or_its_creator(tmp_path, caller, is_archive_fai
                 ):
                     admin.revoke_token("alice")
         assert [get_status(cluster, each) for each in tokens.values()] == [401, 401]
+
+
+def test_revocation_names_the_clients_of_an_earlier_namesake_and_of_a_move_but_of_no_other_origin():
+    with LocalCluster(1) as cluster, LocalCluster(1) as other:
+        for name in ("kept", "moved", "trial"):
+            cluster.create_federation(name, create_parameters(size=4))
+        with AdminClient(
+            cluster.endpoints, cluster.admin.create_token("helpdesk", "operator")[0]
+        ) as helpdesk:
+            for name in ("kept", "moved", "trial"):
+                helpdesk.enroll_clients(name, ["a"])
+        cluster.admin.revoke_token("helpdesk")
+        cluster.admin.create_token("helpdesk", "operator")
+        run_command(cluster, "federation", "move", "moved", "--to", other.admin_path)
+        for name in ("moved", "trial"):
+            cluster.admin.delete_federation(name, confirm=name)
+        other.create_federation("trial", create_parameters(size=4))
+        other.admin.enroll_clients("trial", ["a"])
+        run_command(other, "federation", "move", "trial", "--to", cluster.admin_path)
+        assert cluster.admin.revoke_token("helpdesk")[1:] == ({"kept": ["a"]}, {"moved": ["a"]})
+        assert "new cluster" in run_command(
+            cluster, "token", "revoke", "helpdesk", "--revoke-clients", exit_code=1
+        )
+        assert [bool(cluster.admin.find_client(name, "a").token_hash) for name in ("kept", "trial")] == [
+            False,
+            True,
+        ]
+        run_command(cluster, "token", "revoke", "helpdesk", "--keep-clients")
+
+
+def test_nested_body_of_a_refused_creation_does_not_affect_a_revocation():
+    driver = LedgerDriver(1)
+    for letter, name, created_by in [("a", "alice", "admin"), ("b", "job", "alice")]:
+        driver.apply(TokenRecord(Token(64 * letter, name, "owner", None, "", created_by, 1, None)))
+    fields = {"kind": "change", "actor": "alice", "address": "", "node_index": 0, "operation": "create_token"}
+    details = '{"name":"x","padding":' + 5000 * "[" + 5000 * "]" + "}"
+    driver.apply(AuditRecord(AuditEntry(entry_id=1, time_s=0.0, details=details, **fields), 0, "/alice"))
+    driver.apply(TokenRevocationRecord(64 * "a"))
+    assert all(each.is_revoked for each in driver.cluster.tokens.values())
 
 
 AT_LEVEL_1 = """

@@ -119,7 +119,7 @@ def revoke_token(admin: AdminClient, name: str, federation: str | None, revokes_
     Exits with 0 only once that is archived, no node accepts them, and no client token that they have issued
     is valid, unless you keep those.
     """
-    descendants, issued_client_ids = admin.revoke_token(name, federation=federation)
+    descendants, issued_client_ids, moved_client_ids = admin.revoke_token(name, federation=federation)
     click.echo(f"Revoked {name}")
     for token in descendants:
         click.echo(f"Revoked {token.name}, which {token.created_by} has created")
@@ -133,6 +133,15 @@ def revoke_token(admin: AdminClient, name: str, federation: str | None, revokes_
             click.echo(
                 f"Clients of {federation_name} with a token that it has issued: {' '.join(client_ids)}"
             )
+    for federation_name, client_ids in moved_client_ids.items():
+        click.echo(
+            f"Clients of the moved {federation_name} that it has given a token: {' '.join(client_ids)}"
+        )
+    if moved_client_ids and revokes_clients is not False:
+        raise click.ClickException(
+            f"{name} is revoked, but this cluster cannot end the tokens of a moved federation. Rotate or "
+            "revoke those clients in its new cluster, and repeat the command with --keep-clients"
+        )
     if issued_client_ids and revokes_clients is None:
         raise click.ClickException(
             f"{name} is revoked, but its holder may have kept those clients' tokens. Rotate them, or repeat "

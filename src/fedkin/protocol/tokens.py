@@ -1,11 +1,10 @@
 """Named tokens: their roles, their format, and the JSON messages of their routes."""
 
+import re
 import secrets
 from collections.abc import Collection, Iterable, Sequence
-from contextlib import suppress
 from typing import Annotated, Literal, TypeAlias, get_args
 
-import msgspec
 from msgspec import Meta, Struct
 
 from fedkin.protocol.audit_log import AuditEntry
@@ -20,6 +19,8 @@ NAMED_TOKEN_PREFIX = "fkt1_"
 ADMIN_TOKEN_NAME = "admin"
 DEFAULT_LIFETIME_S = 90 * 86_400.0
 TOKEN_ID_LENGTH = 16
+_NAME_FIELD_PATTERN = re.compile(r'"name":"([^"]*)"')
+"""A ledger rule uses it. Whether a sender's nested JSON can be decoded depends on each node's stack."""
 
 Name: TypeAlias = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$")]
 
@@ -49,10 +50,6 @@ class TokenInfo(Struct, frozen=True):
     """The `token_id` of `created_by`. Empty for the admin token, and for a token from before level 2."""
 
 
-class _CreationDetails(Struct, frozen=True):
-    name: str
-
-
 def generate_named_token() -> str:
     return NAMED_TOKEN_PREFIX + secrets.token_urlsafe(32)
 
@@ -68,10 +65,8 @@ def list_descendants(
     creations: dict[tuple[str | None, str | None, str], list[AuditEntry]] = {}
     needs_entries = any(not each.creator_id and each.created_by != ADMIN_TOKEN_NAME for each in tokens)
     for entry in entries if needs_entries else ():
-        if entry.operation == "create_token":
-            with suppress(msgspec.DecodeError):
-                name = msgspec.json.decode(entry.details, type=_CreationDetails).name
-                creations.setdefault((entry.actor, entry.federation, name), []).append(entry)
+        if entry.operation == "create_token" and (match := _NAME_FIELD_PATTERN.search(entry.details)):
+            creations.setdefault((entry.actor, entry.federation, match[1]), []).append(entry)
     lineage_ids: set[str | None] = set(ancestor_ids)
     owner_ids: dict[tuple[str | None, str], str] = {}
     descendants = []

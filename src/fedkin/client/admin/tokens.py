@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +33,8 @@ class TokenRevocation(NamedTuple):
     """The tokens that were created with the revoked one. They are revoked too."""
     issued_client_ids: dict[str, list[str]]
     """By federation, the clients whose valid token was issued with any of the revoked tokens."""
+    moved_client_ids: dict[str, list[str]]
+    """The same for federations that have moved. Only their new cluster knows whether a token is valid."""
 
 
 def _is_rotation(entry: AuditEntry) -> bool:
@@ -79,7 +80,7 @@ class TokenApi(AdminApi):
         if own_id == token.token_id:  # This client can read nothing after its own revocation.
             own_result = self._revoke_descendants(token, own_id)
         elif any(each.token_id == own_id for each in descendants):
-            own_result = self._describe_revocation(token, descendants, self.iterate_audit_log())
+            own_result = self._describe_revocation(token, all_tokens, descendants, self.iterate_audit_log())
         try:
             self._revoke_until_complete(name, token.token_id)
         except AuthenticationError as error:
@@ -117,33 +118,47 @@ class TokenApi(AdminApi):
             tokens, entries = self.list_tokens(), list(self.iterate_audit_log())
             descendants = list_descendants(tokens, [token.token_id], entries)
             if not (remaining := [each for each in descendants if each.state not in _ENDED_STATES]):
-                return self._describe_revocation(token, descendants, entries)
+                return self._describe_revocation(token, tokens, descendants, entries)
             for each in sorted(remaining, key=lambda each: each.token_id == own_id):
                 self._revoke_until_complete(each.name, each.token_id)
 
     def _describe_revocation(
-        self, token: TokenInfo, descendants: list[TokenInfo], entries: Iterable[AuditEntry]
+        self,
+        token: TokenInfo,
+        tokens: list[TokenInfo],
+        descendants: list[TokenInfo],
+        entries: Iterable[AuditEntry],
     ) -> TokenRevocation:
-        """A client is listed until its revocation, or a rotation by another token. A renewal ends nothing."""
-        token_ids = {each.token_id for each in (token, *descendants)}
-        client_ids: dict[str, set[str]] = {}
+        """A client is listed until its revocation, or a rotation by another token. A renewal ends nothing.
+
+        The earlier tokens of the same name count too, since no command can name them.
+        """
+        namesakes = (
+            each for each in tokens if (each.name, each.federation) == (token.name, token.federation)
+        )
+        token_ids = {each.token_id for each in (*namesakes, *descendants)}
+        client_ids: dict[tuple[str, str], set[str]] = {}
+        moved_keys = set()
         for entry in entries:
-            if entry.operation != "set_credentials" or not entry.federation:
+            key = entry.federation or "", entry.origin_id
+            if entry.outcome in _REFUSAL_CODES:
                 continue
-            if entry.token_id in token_ids:
-                if entry.outcome not in _REFUSAL_CODES:
-                    client_ids.setdefault(entry.federation, set()).update(entry.client_ids)
-            elif entry.outcome == "ok" and entry.federation in client_ids and _is_rotation(entry):
-                client_ids[entry.federation].difference_update(entry.client_ids)
-        issued_ids = {}
-        for name, ids in client_ids.items():
-            with suppress(NotFoundError):
-                clients = self.list_clients(name) if ids else []
-                if valid_ids := [
-                    each.client_id for each in clients if each.token_hash and each.client_id in ids
-                ]:
-                    issued_ids[name] = valid_ids
-        return TokenRevocation(descendants, issued_ids)
+            if entry.operation == "change_phase" and '"phase":"moved"' in entry.details:
+                moved_keys.add(key)
+            elif entry.operation == "set_credentials" and entry.token_id in token_ids:
+                client_ids.setdefault(key, set()).update(entry.client_ids)
+            elif entry.operation == "set_credentials" and entry.outcome == "ok" and _is_rotation(entry):
+                client_ids.get(key, set()).difference_update(entry.client_ids)
+        result = TokenRevocation(descendants, {}, {})
+        for (name, origin_id), ids in client_ids.items():
+            status = self.find_phase(name) if ids else None
+            if status and status.origin_id == origin_id and status.phase != "moved":
+                valid_ids = {each.client_id for each in self.list_clients(name) if each.token_hash}
+                if ids & valid_ids:
+                    result.issued_client_ids[name] = sorted(ids & valid_ids)
+            elif ids and (name, origin_id) in moved_keys:
+                result.moved_client_ids[name] = sorted(ids)
+        return result
 
     def _revoke_until_complete(self, name: str, token_id: str) -> None:
         deadline = time.monotonic() + ARCHIVE_TIMEOUT_S

@@ -6,6 +6,7 @@ from collections.abc import Hashable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 import structlog
@@ -54,6 +55,7 @@ class AuditWriter:
         self._repeatable: dict[Hashable, OpenEntry] = {}
         self._unflushed: dict[OpenEntry, None] = {}
         self._flush_lock = asyncio.Lock()
+        self._change_locks = WeakValueDictionary[str, asyncio.Lock]()
 
     async def run(self) -> None:
         while True:
@@ -74,13 +76,19 @@ class AuditWriter:
             self.update_entry(opened, request_count=opened.entry.request_count + 1)
             return opened
         scope = f"{principal.federation or ''}/{principal.name}"
-        min_entry_id = (get_time_ms() - FLOOD_WINDOW_DAYS * 86_400_000) * IDS_PER_MILLISECOND
-        is_named_change = principal.token_id and entry.kind == "change"
-        if is_named_change and self._context.state.audit_log.is_flooded(scope, min_entry_id):
-            raise PermissionDeniedError(
-                f"the changes of token {principal.name!r} in the last {FLOOD_WINDOW_DAYS} days have filled "
-                "the audit log, and another could displace them: use a token of another name"
-            )
+        if not (principal.token_id and entry.kind == "change"):
+            return await self._commit_entry(entry, scope, key)
+        async with self._change_locks.setdefault(scope, asyncio.Lock()):  # The check sees each earlier entry.
+            self._context.check_serving()
+            min_entry_id = (get_time_ms() - FLOOD_WINDOW_DAYS * 86_400_000) * IDS_PER_MILLISECOND
+            if self._context.state.audit_log.is_flooded(scope, min_entry_id):
+                raise PermissionDeniedError(
+                    f"the changes of token {principal.name!r} in the last {FLOOD_WINDOW_DAYS} days have "
+                    "filled the audit log, and another could displace them: use a token of another name"
+                )
+            return await self._commit_entry(entry, scope, key)
+
+    async def _commit_entry(self, entry: AuditEntry, scope: str, key: Hashable | None) -> OpenEntry:
         opened = self._open_entry(entry, scope, REPETITION_WINDOW_S)
         try:
             await self._context.ledger.commit(AuditRecord(opened.entry, opened.revision, opened.scope))
