@@ -16,3 +16,7 @@
 
 **A regression.** An independent tester (a model) then erased a neighbor of such a client, whose reads got 500. The rebuild took the client's own input for a reason to restore its profile, without having read the inputs. Only a rollback
 restores a profile now. The test is `test_erasure_rebuilds_a_copy_that_has_kept_an_unreadable_input`.
+
+**Real read errors.** The same tester showed that the fix missed them: a holder calls a fragment missing after 5 minutes of errors, so the input was lost before the 10 minutes had passed. The tests had patched a later step. The
+rollback now waits for 4 minutes. Errors that began earlier still count as a loss, which is an expected failure, `test_rollback_keeps_an_input_whose_read_errors_count_as_a_loss`. Keeping every lost input was rejected: a client whose input is
+really lost could then never read the model that it must train from.

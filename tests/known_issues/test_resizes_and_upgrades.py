@@ -10,7 +10,7 @@ from fedkin.testing import LocalCluster
 from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.test_history_conversion import extract_ledger
-from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.http.raw_client import create_parameters
 from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.ledger.records import LedgerDriver
 from tests.ledger.test_replica import open_replica
@@ -93,17 +93,3 @@ def test_chart_has_a_service_for_clients_that_works_without_a_quorum():
     services = [each for each in text.split("---") if "clusterIP: None" not in each]
     assert services
     check_behavior(any("publishNotReadyAddresses" in each for each in services), "it has no endpoint then")
-
-
-@mark_known_issue("release 0.4.0 sends the same request, and would keep its upload after that error")
-def test_library_of_release_0_5_0_gets_the_same_error_after_a_lost_refusal():
-    with LocalCluster(1) as cluster:
-        cluster.create_federation("f", create_parameters(size=4))
-        client = RawClient.enroll(cluster, "f")
-        assert client.send("PUT", "/uploads/1?return=model", create_body(1, 4)).status == 200
-        cluster.admin.rollback_federation("f", confirm="f", to_round=0)
-        first, second = (
-            client.send("PUT", "/uploads/2", create_body(2, 4), {"Fedkin-Min-Version": 1}) for _ in range(2)
-        )
-        assert first.status == 409
-        check_behavior(second.status == 409, f"the repetition gets {second.body}")

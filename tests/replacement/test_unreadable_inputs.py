@@ -6,10 +6,15 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from fedkin.protocol.transfer import ExportCursor
+from fedkin.server.replacement import copies
+from fedkin.storage import unreadable
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient
+from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.replacement.fleet import Fleet, list_contents, list_input_ids
+from tests.server.test_grid import inject_fault
+from tests.server.test_slow_blends import create_patched_command
 from tests.transfer.commands import run_command
 
 NODE_SCRIPT = """
@@ -116,3 +121,27 @@ def test_erasure_rebuilds_a_copy_that_has_kept_an_unreadable_input(tmp_path):
         del fleet.clients[1]
         assert list_input_ids(fleet.read_models()[0]) == {"store-0", "store-2", "store-3"}
         fleet.run_rounds(1)
+
+
+def test_rollback_stops_waiting_before_read_errors_count_as_a_loss():
+    assert copies.UNREADABLE_TIMEOUT_S + 30 < unreadable.READ_ERROR_TIMEOUT_S
+
+
+@mark_known_issue("a holder's reply does not tell a lasting read error from a missing fragment")
+def test_rollback_keeps_an_input_whose_read_errors_count_as_a_loss():
+    command = create_patched_command(
+        "from fedkin.storage import unreadable\nunreadable.READ_ERROR_TIMEOUT_S = 0"
+    )
+    with LocalCluster(1, node_command=command, archive=None) as cluster:
+        fleet = Fleet(cluster, "chain", 4)
+        round_id, expected = fleet.run_rounds(4), fleet.models[0]
+        fleet.run_rounds(2, is_corrupt=True)
+        with inject_fault(cluster, "fail_reads", [0]):
+            wait_until(
+                lambda: not any(each.is_readable for each in cluster.admin.verify_uploads(limit=100)),
+                "it is lost",
+            )
+            fleet.roll_back(to_round=round_id)
+        version = cluster.admin.get_client_status("chain", "store-0").version
+        lineage = cluster.admin.get_lineage("chain", "store-0", version).lineage
+        check_behavior(lineage == expected.lineage, f"the copy has {len(lineage)} inputs")

@@ -23,10 +23,11 @@ from fedkin.server.replacement.sources import Source
 from fedkin.server.state.federations import FederationRuntime
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.plan import plan_repeat
+from fedkin.storage.unreadable import READ_ERROR_TIMEOUT_S
 
-UNREADABLE_TIMEOUT_S = 600.0
+UNREADABLE_TIMEOUT_S = READ_ERROR_TIMEOUT_S - 60
 """A rollback waits no longer for an input, since it blocks expiry and backups. With a quorum, that takes
-failed reads on more than a minority of the nodes."""
+failed reads on more than a minority of the nodes. It ends before they report the input as lost."""
 _READ_BYTES = 16 * 2**20
 _CONCURRENT_READ_COUNT = 3
 
