@@ -1,6 +1,6 @@
 # An operator can read a client's model through a rotation
 
-**Found by** the review of the documented limits. **Open, since no fix keeps the role.**
+**Found by** the review of the documented limits. **Open.**
 
 **Symptom.** An operator may not download parameters, but can rotate a client and use the new token.
 
@@ -12,7 +12,11 @@ neighbors' parameters. It would also strand a store that was rotated because it 
 client gives the same blend without any rotation. A second secret that only the store knows, or an owner's approval,
 would decide it, but is another enrollment protocol.
 
-**What bounds it.** Each rotation is in the audit log, [stays there](token-displaces-its-own-audit-entries.md), stops the
+**Second reader.** An independent tester (a model) disagreed that this is undecidable: the cluster knows which role has
+issued a token, and could ask for an owner's approval. It agreed that no fix lets an operator alone issue a working token
+and keeps parameters from it. Its untried proposal is a federation setting under which enrollment and rotation need an owner.
+
+**What bounds it.** Each rotation is in the audit log, [is hard to displace](token-displaces-its-own-audit-entries.md), stops the
 real store, and [is named when the operator's token is revoked](revoked-token-keeps-client-tokens.md).
 
 **Test.** `test_operator_cannot_read_parameters_through_a_rotation`, an expected failure.

@@ -4,6 +4,10 @@ import tomllib
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
+from fedkin.ledger import audit_log
+from fedkin.ledger.records import AuditRecord
+from fedkin.ledger.replica import open_replica
+from fedkin.protocol.audit_log import AuditEntry
 from fedkin.testing import LocalCluster
 from tests.access.test_renewal import Store
 from tests.archive.clusters import create_federation, restore_backup
@@ -61,3 +65,34 @@ def test_requests_of_a_named_token_have_a_rate_limit():
         viewer = RawClient(cluster, cluster.admin.create_token("helpdesk", "viewer")[0])
         statuses = {viewer.send("GET", "/v1/cluster").status for _ in range(1000)}
         check_behavior(429 in statuses, "a viewer's token has no rate limit")
+
+
+@mark_known_issue("the full log drops the oldest entries of the token with the most")
+def test_ledger_keeps_an_audit_entry_beside_a_flood_that_no_node_refuses(monkeypatch, tmp_path):
+    monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)
+    replica = open_replica(tmp_path / "ledger.sqlite", 1)
+    for position in range(1, 1000):
+        entry = AuditEntry(
+            entry_id=position,
+            time_s=0.0,
+            kind="change",
+            actor="alice",
+            address="",
+            node_index=0,
+            operation="erase_client" if position == 1 else "update_settings",
+        )
+        replica.machine.apply(position, AuditRecord(entry, 0, "alice"))
+        assert position in replica.state.audit_log.rows
+    replica.database.close()
+    check_behavior(1 in replica.state.audit_log.rows, "the entry of the erasure is gone")
+
+
+@mark_known_issue("only the command reads the issued clients from the audit log")
+def test_revocation_by_http_ends_the_issued_client_tokens_or_asks(tmp_path):
+    with LocalCluster(1, archive=None) as cluster:
+        client = rotate_as_operator(cluster, tmp_path / "operator.toml")
+        (token,) = cluster.admin.list_tokens()
+        status = RawClient(cluster, cluster.admin_token).send("DELETE", f"/v1/tokens/{token.token_id}").status
+        check_behavior(
+            status != 204 or client.send("GET").status == 401, "its holder still acts as the client"
+        )

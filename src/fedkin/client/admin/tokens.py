@@ -152,10 +152,10 @@ class TokenApi(AdminApi):
         result = TokenRevocation(descendants, {}, {})
         for (name, origin_id), ids in client_ids.items():
             status = self.find_phase(name) if ids else None
-            if status and status.origin_id == origin_id and status.phase != "moved":
+            if status and origin_id in ("", status.origin_id) and status.phase != "moved":
                 valid_ids = {each.client_id for each in self.list_clients(name) if each.token_hash}
-                if ids & valid_ids:
-                    result.issued_client_ids[name] = sorted(ids & valid_ids)
+                if listed_ids := ids.union(result.issued_client_ids.get(name, ())) & valid_ids:
+                    result.issued_client_ids[name] = sorted(listed_ids)
             elif ids and (name, origin_id) in moved_keys:
                 result.moved_client_ids[name] = sorted(ids)
         return result
