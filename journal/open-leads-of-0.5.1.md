@@ -50,12 +50,9 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0 (`_collect_errors`) | Seen |
-| A lasting price cut of three days' age, after a short one 40 days ago, gives an order of 1,136 for a demand of 2,240 (0.5.0: 2,172) | Seen |
-| A product that moved to one weekday 24 days ago gives 934 for 480 (0.5.0: 836), with `check` set | Seen |
+| For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0, [at a lower pinball loss](bugs/quantiles-repeat-past-bias.md) | Seen |
 | A prepended full export with the date span of an older one loses to it. 0.5.0 does the same | Seen |
 | Credentials for a new federation of the same name in another cluster make every cycle exit with 1 (`open_state`) | Seen |
-| After a restore has lost its `--like` model, an opening store replaces its levels by empty ones, and `restore` does not name it | Seen |
 
 ## Tests that notice less than before
 

@@ -8,6 +8,8 @@
 
 **Fix.** The past forecasts are scaled by the median of three numbers: 1, their bias, and the ratio of the current mean to the own forecast. So only the bias that the mean already corrects is removed.
 
+It failed at a season's turn, and [has been replaced](quantiles-repeat-past-bias.md).
+
 **Rejected.** Centering the errors would also remove a bias that the mean still has, as in a growing store, and the skew of slow sellers' square roots. It was not tried.
 
 **Cost.** One more prediction for each order. The factor is one for the whole store, so products with opposite seasons are not corrected. The coverage on real chains was not measured again.

@@ -10,7 +10,7 @@
 
 **Each part's gain.** With the weights alone, the baseline was 0.87 to 1.17 times the demand, but the trained network turned the misfit into 0.63 to 1.56. With both, the baseline is 0.95 to 1.03, and the order 0.74 to 1.05 (eight stores).
 
-**Open.** The network still lowers products of a single weekday by 14 to 26%.
+The network then still lowered products of a single weekday by 14 to 26%, which has [its own cause](moved-product-keeps-old-weekdays.md).
 
 The [results on real chains](forecast-fixes-on-real-chains.md) cover this change.
 

@@ -71,8 +71,19 @@ def test_the_price_of_a_promotion_ends_with_it():
         ([8, 17, 26, 27], [2] * 7),
         ([26, 27], [1] * 7),
         ([8, 23, 24, 25, 26, 27], [1] * 7),
+        ([8, 25, 26, 27], [1] * 7),
+        ([7, 8, 9, 25, 26, 27], [2] * 7),
     ],
-    ids=["weekly", "two weekdays", "ended", "irregular", "first cut", "lasting cut"],
+    ids=[
+        "weekly",
+        "two weekdays",
+        "ended",
+        "irregular",
+        "first cut",
+        "lasting cut",
+        "longest cut",
+        "equal cut",
+    ],
 )
 def test_discount_is_expected_only_where_it_recurs_or_lasts(reduced_days, expected_prices):
     history = create_history([(day, 0, 1, 1.0 if day in reduced_days else 2.0, 0) for day in range(28)])
@@ -94,6 +105,19 @@ def test_known_price_keeps_a_recurring_discount_on_its_weekday(known_day, known_
     rows = [(day, 0, 1, 2.0 if day % 7 else 1.0, 0) for day in range(28)]
     history = create_history([*rows, (known_day, 0, np.nan, known_price, 0)])
     assert history.fill_regular_prices(horizon=8).prices[28:, 0].tolist() == expected_prices
+
+
+def test_planned_rise_on_a_usual_weekday_lasts_beside_dearer_weekends():
+    rows = [(day, 0, 1, 5.0 if day % 7 > 4 else 4.0, 0) for day in range(28)]
+    history = create_history([*rows, (29, 0, np.nan, 4.8, 0)]).fill_regular_prices(horizon=8)
+    assert history.prices[28:, 0] == pytest.approx([4, 4.8, 4.8, 4.8, 4.8, 6, 6, 4.8])
+
+
+@pytest.mark.parametrize(("is_running", "expected_price"), [(True, 2), (False, 1)])
+def test_cut_after_short_ones_lasts_only_if_it_is_planned(is_running, expected_price):
+    rows = [(day, 0, 1, 2.0 if day % 9 else 1.0, 0) for day in range(36)]
+    history = create_history([*rows, (36, 0, np.nan, 1.0, 0)]).fill_regular_prices(7, [is_running])
+    assert history.prices[36:, 0].tolist() == [1] + [expected_price] * 6
 
 
 def test_a_mistyped_year_does_not_extend_the_history():

@@ -12,6 +12,7 @@ from fedkin.forecast.pooling.tables import (
     OFFER_VOTES_NAME,
     PRODUCT_EFFECTS_NAME,
     PROMOTION_KINDS_NAME,
+    RELATIVE_LEVELS_NAME,
     SEASON_VOTES_NAME,
     STORE_SEASON_NAME,
 )
@@ -155,3 +156,24 @@ def test_shared_season_counts_once_in_the_quantiles_of_a_young_store(days_since_
     demand = forecast_lead_time_demand(blend, young, 7, [0.5, 0.8])
     assert demand.quantiles[0].sum() == pytest.approx(means[1100:].sum(), rel=0.07)
     assert demand.quantiles[1].sum() > demand.means.sum()
+
+
+@pytest.mark.parametrize("days_since_peak", [20, 200], ids=["peak", "low point"])
+def test_quantiles_of_a_young_store_do_not_continue_a_season_that_has_turned(days_since_peak):
+    phases = (np.arange(1107) - 1100 + days_since_peak) * 2 * np.pi / 364
+    means = np.tile(40 * np.exp(0.7 * np.cos(phases))[:, None], (1, 8))
+    histories = [create_history(means[:1100], seed) for seed in range(4)]
+    young, blend = FeatureTable(histories[3].slice_periods(1000, 1100)), blend_tables(histories[:3])
+    demand = forecast_lead_time_demand(blend, young, 7, [0.5, 0.95])
+    assert demand.quantiles[0].sum() == pytest.approx(demand.means.sum(), rel=0.04)
+    assert demand.quantiles[1].sum() > 1.08 * means[1100:].sum()
+
+
+def test_no_parameters_move_a_product_without_sales_beyond_four_times_the_best_seller():
+    history = create_history(np.full((120, 8), 20), 0)
+    history.units[:, 7] = np.nan
+    model = {name: tensor.copy() for name, tensor in INITIAL_PARAMETERS.items()}
+    model[RELATIVE_LEVELS_NAME][:8] = [0, 1e-3]
+    model[RELATIVE_LEVELS_NAME][7, 0] = 1e-3
+    weeks = forecast_demand(model, FeatureTable(history), 7).sum(axis=0)
+    assert 2 * 140 < weeks[7] < 4.5 * 140

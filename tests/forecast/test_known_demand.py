@@ -26,6 +26,8 @@ class Scenario(NamedTuple):
     period_days: int = 1
     tolerance: float = 0.25
     """The largest relative error of the mean and the median."""
+    running_share: float = 0
+    """The part of today's sales that the export has."""
 
 
 def create_means(generator, day_count):
@@ -41,12 +43,19 @@ def create_weekday_launch(generator, seed):
     means, weekday_count = create_means(generator, 200), 1 + seed % 3
     means[:, :5] *= draw_weekdays(generator, 200, weekday_count) * 4 / weekday_count
     means[: -7 * (5 + seed % 5), :5] = 0
-    return Scenario(means, 5)
+    return Scenario(means, 5, tolerance=0.15)
 
 
 def create_weekday_restriction(generator, seed):
     means, day_count = create_means(generator, 200), 7 * (5, 9, 13, 20)[seed % 4]
     means[-day_count:, :5] *= 1.5 * draw_weekdays(generator, 200, 1 + seed % 3)[-day_count:]
+    return Scenario(means, 5)
+
+
+def create_recent_weekday_restriction(generator, seed):
+    means = create_means(generator, 200)
+    day_count = 7 + 26 + 3 * seed
+    means[-day_count:, :5] *= 3 * draw_weekdays(generator, 200, 1)[-day_count:]
     return Scenario(means, 5)
 
 
@@ -57,6 +66,32 @@ def create_recurring_discount(generator, seed):
     price_ratio = generator.uniform(0.6, 0.85)
     prices = REGULAR_PRICE * np.where(is_discounted, price_ratio, 1)
     return Scenario(means * np.where(is_discounted, price_ratio**-2, 1), 5, prices)
+
+
+def create_priced_scenario(generator, price_ratios, **options):
+    """Give the first 5 products `price_ratios` by day, and an elasticity of -2."""
+    means = create_means(generator, len(price_ratios) - 7)
+    ratios = np.ones(means.shape)
+    ratios[:, :5] = price_ratios[:, None]
+    return Scenario(means * ratios**-2, 5, REGULAR_PRICE * ratios, **options)
+
+
+def create_running_discount(generator, seed):
+    """Today has a discount of varying depth, which recurs on its weekday or every ninth day."""
+    days = np.arange(-200, 7)
+    is_discounted = days % (7, 7, 9)[seed % 3] == 0
+    ratios = np.where(is_discounted, generator.uniform(0.65, 0.85, len(days)), 1)
+    ratios[-7] = 0.65
+    scenario = create_priced_scenario(generator, ratios, tolerance=0.15, running_share=0.7)
+    if seed % 3 == 1:
+        scenario.means[np.isin(days, [-14, -21])] = 0
+    return scenario
+
+
+def create_cut_after_short_cut(generator, seed):
+    ratios = np.ones(207)
+    ratios[-47 + seed : -46 + seed + seed % 2] = ratios[-10:] = generator.uniform(0.5, 0.7)
+    return create_priced_scenario(generator, ratios)
 
 
 def create_single_peak(generator, seed, period_days=1):
@@ -82,12 +117,17 @@ def compute_order(scenario, generator, today=None):
     today = today or datetime.date(2025, 1, 6) + datetime.timedelta(days=int(generator.integers(365)))
     units = generator.poisson(scenario.means[:-7]).reshape(-1, scenario.period_days, len(PRODUCTS)).sum(1)
     dates = np.datetime64(today) - scenario.period_days * np.arange(len(units), 0, -1)
+    week_length = 7 // scenario.period_days
+    totals = units[len(units) % week_length :, : scenario.checked_count].sum(axis=1)
+    if scenario.running_share:
+        units = np.vstack([units, generator.poisson(scenario.running_share * scenario.means[-7])])
+        dates = np.append(dates, np.datetime64(today))
     rows = pl.DataFrame(
         {
             "date": dates.repeat(len(PRODUCTS)),
             "product": PRODUCTS * len(units),
             "units": units.ravel().astype(float),
-            "price": REGULAR_PRICE if scenario.prices is None else scenario.prices[:-7].ravel(),
+            "price": REGULAR_PRICE if scenario.prices is None else scenario.prices[: len(units)].ravel(),
         }
     ).with_columns(promotion=0.0, in_stock=pl.lit(None, pl.Boolean), store=pl.lit(None, pl.String))
     plan = OrderPlan(today=today)
@@ -95,8 +135,7 @@ def compute_order(scenario, generator, today=None):
     store = LocalData(sales, Catalog(PRODUCTS), None, plan)
     parameters = store.refit(store.train(create_initial_parameters(len(PRODUCTS)), 0, None, 0))
     order = store.forecast_lead_time(parameters, 7, [50, 95]).sort("product").head(scenario.checked_count)
-    totals, week_length = units[:, : scenario.checked_count].sum(axis=1), 7 // scenario.period_days
-    weekly_units = totals[len(totals) % week_length :].reshape(-1, week_length).sum(axis=1)
+    weekly_units = totals.reshape(-1, week_length).sum(axis=1)
     return order.select("mean_units", "units_50", "units_95").sum().row(0), weekly_units
 
 
@@ -106,7 +145,9 @@ def compute_order(scenario, generator, today=None):
     [
         create_weekday_launch,
         create_weekday_restriction,
+        create_recent_weekday_restriction,
         create_recurring_discount,
+        create_running_discount,
         create_single_peak,
         create_weekly_peak,
         create_lasting_rise,
@@ -120,6 +161,22 @@ def test_order_and_quantiles_are_near_a_demand_that_the_last_weeks_show(create_s
     assert weekly_units[-1] == pytest.approx(demand, rel=0.2)
     assert (mean_units, median_units) == pytest.approx((demand, demand), rel=scenario.tolerance)
     assert 0.95 * demand <= units_95 <= max(1.25 * weekly_units.max(), (2 + 2 * scenario.tolerance) * demand)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_order_follows_a_cut_that_has_outlasted_an_earlier_one(seed):
+    generator = np.random.default_rng(seed)
+    scenario = create_cut_after_short_cut(generator, seed)
+    (mean_units, _, _), _ = compute_order(scenario, generator)
+    assert mean_units == pytest.approx(scenario.means[-7:, :5].sum(), rel=scenario.tolerance)
+
+
+def test_order_follows_a_launch_that_has_decayed_for_five_weeks():
+    means = np.full((207, len(PRODUCTS)), 20.0)
+    means[:, :5] = 0
+    means[-42:, :5] = np.append(np.geomspace(100, 15, 35), [15] * 7)[:, None]
+    order, _ = compute_order(Scenario(means, 5), np.random.default_rng(0), datetime.date(2025, 6, 2))
+    assert order[0] == pytest.approx(means[-7:, :5].sum(), rel=0.5)
 
 
 @pytest.mark.parametrize(
@@ -149,7 +206,6 @@ def test_median_after_the_peak_of_a_young_store_is_not_above_the_mean():
     assert median_units < 1.05 * mean_units
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the past errors repeat a fall that has ended")
 def test_high_quantile_after_a_faded_opening_peak_covers_the_demand():
     means = np.tile(20 * (1 + (32 - np.arange(49)[:, None]) / 16).clip(1), (1, len(PRODUCTS)))
     scenario = Scenario(means, len(PRODUCTS))

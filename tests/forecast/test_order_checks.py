@@ -43,10 +43,17 @@ def test_expired_plan_rows_may_outnumber_the_first_sales(load_store):
     assert get_orders(load_store(rows, "date,product,units,price"))["a"]["last_week_units"] == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expired plan row lists no product")
 def test_planned_product_stays_in_the_order_until_its_first_sale(load_store):
     rows = [(add_days(-1), code, "", 2.5) for code in "abc"] + [(add_days(-1), code, 1, 2.5) for code in "ab"]
     assert "c" in get_orders(load_store(rows, "date,product,units,price"))
+
+
+@pytest.mark.parametrize(("day_count", "earlier_day_count"), [(3, 0), (20, 0), (5, 60)])
+def test_planned_product_without_a_sale_has_a_low_order(load_store, day_count, earlier_day_count):
+    rows = create_rows(map(add_days, range(-day_count - earlier_day_count, 0)), 20, 2.5, products="abcd")
+    rows += [(add_days(-day_count), code, "", 2.5) for code in "efg"]
+    orders = get_orders(load_store(rows, "date,product,units,price"))
+    assert 0 < orders["e"]["mean_units"] < 3 and orders["a"]["mean_units"] == pytest.approx(140, rel=0.2)
 
 
 def test_second_of_two_moderate_bulk_sales_counts_as_demand(load_store):

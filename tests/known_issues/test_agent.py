@@ -49,14 +49,6 @@ def test_void_flag_in_an_unknown_column_excludes_its_row_or_gets_a_question(writ
     check_behavior(result.exit_code == 1 or "total units: 15\n" in result.output, result.output)
 
 
-@mark_known_issue("the level guard needs six weeks to tell a trend from noise")
-def test_order_follows_a_launch_that_has_decayed_for_five_weeks():
-    means = create_means(200)
-    means[:, :5] = 0
-    means[-42:, :5] = np.append(np.geomspace(100, 15, 35), [15] * 7)[:, None]
-    check_order(means, 5, 0.5)
-
-
 @mark_known_issue("the model has no cycle of four weeks")
 def test_order_follows_a_cycle_of_14_high_and_14_low_days():
     means = create_means(28 * 7)
@@ -92,7 +84,7 @@ def test_order_after_a_lasting_rise_is_the_new_demand():
     check_order(means, len(PRODUCTS), 0.1)
 
 
-@mark_known_issue("the cause is unknown")
+@mark_known_issue("training takes the missing sales for a fall of the whole store")
 def test_missing_product_does_not_raise_the_other_orders_of_a_weekly_store():
     history = create_history(np.full((40, 8), 100.0), 0, period_days=7)
     history.units[-14:-1, 7] = 0

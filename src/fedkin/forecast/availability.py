@@ -40,13 +40,15 @@ class ZeroRuns:
         units, self._period_days = history.units, history.period_days
         self._surprisals = np.zeros((len(units) + 1, units.shape[1]), np.float32)
         self._lengths = np.zeros(self._surprisals.shape, np.int16)
+        self.schedule_starts = np.zeros_like(self._lengths)
+        """By (origin, product): the first period of a weekly schedule that has replaced another, or 0."""
         decay = 0.5 ** (1 / _HALF_LIVES[history.period_days])
         is_zero, has_sale = units == 0, units > 0
         if history.stock is not None:
             has_sale |= is_zero & (history.stock > 0)
             is_zero &= ~has_sale
-        week_lags = np.array([7, 14]) if history.period_days == 1 else np.array([len(units)])
-        counts, zero_counts, totals, surprisals, lengths = np.zeros((5, units.shape[1]))
+        week_lags = np.array([7, 14, 21]) if history.period_days == 1 else np.full(3, len(units))
+        counts, zero_counts, totals, surprisals, lengths, starts, expiries = np.zeros((7, units.shape[1]))
         for period, period_units in enumerate(np.nan_to_num(units)):
             # The beta-binomial probability of one more zero. Few sales leave the share of zeros uncertain.
             known_counts = counts.clip(1)
@@ -54,7 +56,14 @@ class ZeroRuns:
             probabilities = (zero_counts + lengths + priors) / (counts + lengths + priors + 1)
             lengths += is_zero[period]
             # A run that each of the last weeks had on the same weekdays is the product's schedule.
-            is_weekly = (self._lengths[(period + 1 - week_lags).clip(0)] == lengths).all(axis=0)
+            rows = (period + 1 - week_lags).clip(0)
+            is_same = (self._lengths[rows] == lengths) & (lengths > 0)
+            is_weekly = is_same[0] & is_same[1]
+            # It is a new one if the first of these runs was improbable.
+            is_new = is_weekly & ~is_same[2] & (self._surprisals[rows[1]] >= MIN_SURPRISAL)
+            starts[is_new], expiries[is_weekly] = rows[1] - lengths[is_new], period + 14
+            starts[expiries < period] = 0
+            self.schedule_starts[period + 1] = starts
             surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0) & ~is_weekly)
             # A run enters the statistics when it ends, and an improbable one counts as a single zero.
             is_end = has_sale[period]
@@ -70,8 +79,10 @@ class ZeroRuns:
     def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
         """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
         is_improbable = self._surprisals[start + 1 : origin + 1] >= MIN_SURPRISAL
-        columns = np.flatnonzero(is_improbable.any(axis=0))
         periods = np.arange(origin - start, dtype=np.int16)[:, None]
+        starts = self.schedule_starts[origin]
+        is_improbable &= (starts == 0) | (start + periods < starts) | (start + periods >= starts + 14)
+        columns = np.flatnonzero(is_improbable.any(axis=0))
 
         def find_next_period(is_match: NDArray[np.bool_]) -> NDArray[np.int16]:
             return np.minimum.accumulate(np.where(is_match, periods, np.int16(len(periods)))[::-1])[::-1]

@@ -8,6 +8,7 @@ from typing import Any, Self, TypeAlias
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedkin.forecast.regular_prices import estimate_regular_prices
 from fedkin.forecast.unknown_offers import fill_unknown_offers
 from fedkin.protocol.errors import ConfigurationError
 
@@ -22,7 +23,6 @@ PROMOTION_KIND_COUNT = 256
 MIN_PRICE_WEIGHT = 1e-9
 """A period's price is the mean over its units. A row without any has this weight."""
 _MATURE_DAYS = 364
-_MIN_MARKDOWN_RATIO, _PRICE_HISTORY_LENGTH = 0.85, 56
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
@@ -128,6 +128,9 @@ class SalesHistory:
         is_listed = has_row if stock is None else has_row & (stock >= 0)
         is_unsold = ~cell_units.any(axis=0) & ~is_planned.any(axis=0)
         is_unsold &= is_listed.sum(axis=0) * period_days >= _MISSING_MIN_DAYS
+        # One that has not sold since its only plan began has low demand.
+        is_awaited = ~cell_units.any(axis=0) & ~is_planned[period_count:].any(axis=0)
+        is_unsold = is_unsold | (is_awaited & np.logical_or.accumulate(is_planned[:period_count]))
         return cls(
             start_date,
             period_days,
@@ -221,45 +224,28 @@ class SalesHistory:
     def list_planned_periods(self, column: int) -> Indexes:
         return np.flatnonzero([] if self.plans is None else self.plans[:, column])
 
-    def fill_regular_prices(self, horizon: int) -> Self:
-        """Give the next `horizon` periods the latest price without a promotion, unless they have a plan.
+    def fill_regular_prices(self, horizon: int, is_running: ArrayLike = False) -> Self:
+        """Give the next `horizon` periods the expected price without a promotion, unless they have a plan.
 
+        `is_running` is, by product, whether the first of them has its price from sales instead of a plan.
         The features fill a gap with the previous price, so a promotion's discount would otherwise never end.
         """
-        padding = ((0, max(0, self.period_count + horizon - len(self.prices))), (0, 0))
+        count = self.period_count
+        padding = ((0, max(0, count + horizon - len(self.prices))), (0, 0))
         prices = np.pad(self.prices, padding, constant_values=np.nan)
         promotions = np.pad(self.promotions, padding)
         known_prices = np.where(promotions == 0, prices, np.nan)
-        regular_prices, ratios = _predict_week_prices(known_prices[: self.period_count], self.period_days)
-        for step, period in enumerate(range(self.period_count, self.period_count + horizon)):
-            known, ratio = known_prices[period], ratios[step % len(ratios)]
-            # A known price changes the regular one only as far as its weekday's discount cannot explain it.
-            regular_prices = np.fmin(np.fmax(regular_prices, known), known / ratio)
-            is_unplanned = np.isnan(known) & (promotions[period] == 0)
-            np.copyto(prices[period], regular_prices * ratio, where=is_unplanned)
+        sale_prices = np.vstack([known_prices[:count], np.where(is_running, known_prices[count], np.nan)])
+        known_prices[count, is_running] = np.nan
+        regular_prices, ratios = estimate_regular_prices(sale_prices, self.period_days)
+        for period in range(count, count + horizon):
+            weekday_ratios = ratios[:, period % ratios.shape[1]]
+            # A plan changes the regular price as far as no ratio of its weekday explains it.
+            candidates = known_prices[period] / weekday_ratios
+            regular_prices = np.fmin(np.fmax(regular_prices, candidates.min(axis=0)), candidates.max(axis=0))
+            is_unplanned = np.isnan(prices[period]) & (promotions[period] == 0)
+            np.copyto(prices[period], regular_prices * weekday_ratios[0], where=is_unplanned)
         return dataclasses.replace(self, prices=prices, promotions=promotions)
-
-
-def _predict_week_prices(prices: Floats, period_days: int) -> tuple[Floats, Floats]:
-    """Return the regular prices after `prices`, or NaN, and the next week's ratios by (period, product)."""
-    week_length = 7 // period_days
-    padding = 3 * week_length + -len(prices) % week_length
-    prices = np.pad(prices, ((padding, 0), (0, 0)), constant_values=np.nan)
-    weeks = prices.reshape(-1, week_length, prices.shape[1])
-    # A weekday's discount recurs as far as each of the last three weeks had it.
-    ratios = (weeks / np.fmax.reduce(weeks, axis=1, keepdims=True))[-3:]
-    ratios = np.where(np.isnan(ratios).sum(axis=0) > 1, 1, np.fmax.reduce(ratios))
-    prices = np.asarray(weeks / ratios, np.float32).reshape(-1, prices.shape[1])
-    known_last = np.argsort(~np.isnan(prices), axis=0, kind="stable")[-_PRICE_HISTORY_LENGTH:]
-    prices = np.take_along_axis(prices, known_last, axis=0)
-    if period_days == 7:
-        return prices[-1], ratios.astype(np.float32)
-    # A cut is temporary if recent ones were. A few reduced units lower one day's mean price a little.
-    maxima = np.lib.stride_tricks.sliding_window_view(prices, 4, axis=0).max(axis=2)
-    has_short_cuts = (prices[4:-4] < _MIN_MARKDOWN_RATIO * np.minimum(maxima[:-5], maxima[5:])).any(axis=0)
-    medians = np.where(has_short_cuts, np.median(prices[-7:], axis=0), np.median(prices[-3:], axis=0))
-    is_temporary = (prices[-1] < medians) & (has_short_cuts | (prices[-1] > _MIN_MARKDOWN_RATIO * medians))
-    return np.where(is_temporary, medians, prices[-1]), ratios.astype(np.float32)
 
 
 def detect_period_days(dates: Dates) -> int:

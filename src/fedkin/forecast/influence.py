@@ -22,7 +22,8 @@ def limit_influence(
 ) -> Floats:
     """Return `forecast` within a factor of `own_forecast`. Both are by (period, product), in whole weeks.
 
-    `own_forecast` and its `table` depend on no other store. A product without sales has no bound.
+    `own_forecast` and its `table` depend on no other store. A product without sales is bounded by
+    the best seller.
     """
     shape = (-1, 7 // table.history.period_days, forecast.shape[1])
     is_new = table.create_forecast_examples(len(forecast)).get_feature("is_new")[: shape[2]] > 0
@@ -40,7 +41,8 @@ def limit_influence(
     sums = excesses.sum(axis=1)
     limited += excesses * _compute_shares(sums.clip(*(store_bounds - limited).sum(axis=2)), sums)[:, None]
     changes *= _compute_shares(limited, totals).repeat(shape[1], axis=0)
-    return np.where(is_new, forecast, own_forecast + changes)
+    max_new_units = _MAX_RATIO * own_forecast.max(axis=1, keepdims=True)
+    return np.where(is_new, forecast.clip(max=max_new_units), own_forecast + changes)
 
 
 def _compute_shares(parts: Floats, totals: Floats) -> Floats:

@@ -59,7 +59,6 @@ def forecast_lead_time_demand(
         raise ConfigurationError(f"service_levels {list(service_levels)} must lie between 0 and 1")
     forecast = forecast_demand(parameters, table, period_count)
     is_returning = find_product_states(table)["returning"]
-    whole_period_means = forecast.sum(axis=0)
     forecast *= 1 if shares is None else shares
     means = forecast.sum(axis=0)
     shared_examples = prepare_forecast(parameters, table)[1].create_forecast_examples(period_count)
@@ -70,20 +69,16 @@ def forecast_lead_time_demand(
     deviations = _estimate_deviations(
         forecast, noise, np.where(is_returning, _RETURNING_LEVEL_DEVIATION, _LEVEL_DEVIATION)
     )
-    own_means = predict_units(parameters, examples).reshape(period_count, -1).sum(axis=0)
-    is_compared = (whole_period_means > 0) & (own_means > 0)
-    ratios = whole_period_means[is_compared] / own_means[is_compared]
-    shared_ratio = float(np.median(ratios)) if len(ratios) else 1.0
-    past_levels, errors, weights = _collect_errors(parameters, table, period_count, shared_ratio)
-    group_count = min(max(len(errors) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
-    boundaries = np.quantile(past_levels, np.arange(1, group_count) / group_count) if len(errors) else []
+    past_levels, errors, weights = _collect_errors(parameters, table, period_count)
+    group_count = min(max(len(weights) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
+    boundaries = np.quantile(past_levels, np.arange(1, group_count) / group_count) if len(weights) else []
     past_groups = np.searchsorted(boundaries, past_levels)
     prior_weights = np.full(len(_PRIOR_ERRORS), _PRIOR_ERROR_COUNT / len(_PRIOR_ERRORS))
     group_quantiles = [
         np.quantile(
-            np.concatenate([errors[past_groups == group], _PRIOR_ERRORS]),
+            np.concatenate([*errors[:, past_groups == group], _PRIOR_ERRORS]),
             service_levels,
-            weights=np.concatenate([weights[past_groups == group], prior_weights]),
+            weights=np.concatenate([*[weights[past_groups == group]] * len(errors), prior_weights]),
             method="inverted_cdf",
         )
         for group in range(group_count)
@@ -111,13 +106,13 @@ def _estimate_deviations(
 
 
 def _collect_errors(
-    parameters: Parameters, table: FeatureTable, period_count: int, shared_ratio: float
-) -> Floats:
-    """Return the product's level, the standardized error and the weight of each forecast at earlier origins.
+    parameters: Parameters, table: FeatureTable, period_count: int
+) -> tuple[Floats, Floats, Floats]:
+    """Return the product's level, the standardized errors and the weight of each forecast at earlier origins.
 
     Levels are the current ones, since groups by past forecasts would separate the dates around a peak.
-    `shared_ratio` is the current mean divided by the forecast of `parameters`. The errors omit the part of
-    their bias that this ratio already corrects, as for a season that only other stores know.
+    The bias of a whole year is expected again. That of a shorter time comes from a season or a trend, which
+    may continue, end or turn. So the errors have three rows: with that bias, without, and with its opposite.
     """
     history, priors = table.history, table.reader.priors
     assert priors is not None
@@ -142,7 +137,8 @@ def _collect_errors(
         noise, is_new = (examples.get_feature(name)[: units.shape[1]] for name in ("noise", "is_new"))
         means = forecast.sum(axis=0)
         # An error that has since raised the level or the noise would otherwise count twice.
-        growth = (current.levels / examples.levels[: len(means)]).clip(1)
+        # The level of a noisy product also rises by chance.
+        growth = (current.levels / examples.levels[: len(means)] / (1 + noise)).clip(1)
         noise = np.maximum(noise, current.get_feature("noise"))
         deviations = _estimate_deviations(forecast * growth, noise)
         decay = 0.5 ** ((last_origin - origin) * history.period_days / _AGE_HALF_LIFE_DAYS)
@@ -158,7 +154,10 @@ def _collect_errors(
         ]
         parts.append(np.array(rows, np.float32)[:, is_used])
     levels, totals, means, deviations, weights = np.hstack(parts)
-    if len(means):
-        means *= np.median([1, shared_ratio, (weights @ totals) / (weights @ means)])
-    errors = (np.sqrt(totals + _COUNT_OFFSET) - np.sqrt(means + _COUNT_OFFSET)) / deviations
-    return np.array([levels, errors, weights], np.float32)
+    year_share = min(1, (last_origin - first_origin) * history.period_days / _CALIBRATION_DAYS)
+    bias = ((weights @ totals) / (weights @ means)) ** (1 - year_share) if len(means) else 1
+    total_roots, mean_roots, corrected_roots = np.sqrt(
+        np.array([totals, means, bias * means]) + _COUNT_OFFSET
+    )
+    errors = (total_roots - mean_roots - np.arange(3)[:, None] * (corrected_roots - mean_roots)) / deviations
+    return levels, errors, weights / 3

@@ -43,7 +43,7 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
     log_levels = np.log1p(week_length * levels)
     ranked = np.sort(weeks[:, -week_count:])  # NaN is last, so `nearest` needs two observed weeks.
     nearest = log_levels.clip(ranked[:, 0], np.fmax(ranked[:, 1], ranked[:, -1]))
-    noise = _estimate_noise(weeks[:, :-week_count], log_levels, nearest)
+    noise = _estimate_noise(weeks, week_count, log_levels, nearest)
     is_outdated = np.abs(nearest - log_levels) > np.maximum(_NOISE_MULTIPLE * noise, _MIN_CHANGE)
     is_outdated &= (last - levels) * (latest - levels) > _MIN_REMAINING_SHARE * np.square(latest - levels)
     # The mean of the latest weeks counts only as far as each of them confirms it.
@@ -53,17 +53,21 @@ def compute_guard_factors(window: Window, factors: Floats, decays: Floats, perio
     return np.asarray(ratios.repeat(week_length, axis=1), np.float32)
 
 
-def _estimate_noise(earlier_weeks: Floats, log_levels: Floats, nearest: Floats) -> Floats:
+def _estimate_noise(weeks: Floats, latest_count: int, log_levels: Floats, nearest: Floats) -> Floats:
     """Return by product the usual step between log weeks, for a change from `log_levels` to `nearest`."""
-    steps = np.diff(earlier_weeks) * np.sign(nearest - log_levels)[:, None]
+    earlier_weeks, signs = weeks[:, :-latest_count], np.sign(nearest - log_levels)[:, None]
+    steps = np.diff(earlier_weeks) * signs
     step_counts = (~np.isnan(steps)).sum(axis=1)
-    # Steps that all lead toward the change are its beginning, and no noise.
-    is_trend = (steps > 0).sum(axis=1) >= np.maximum(step_counts, _MIN_TREND_STEP_COUNT)
+    step_variances = np.exp(-np.maximum(earlier_weeks[:, 1:], earlier_weeks[:, :-1]))
+    # Steps that all lead toward the change are its beginning, and no noise. Large ones that the latest weeks
+    # continue need one step less.
+    is_steep = (steps > _MIN_CHANGE / 2 + _NOISE_MULTIPLE * np.sqrt(step_variances)).sum(1) == step_counts
+    is_steep &= (np.diff(weeks[:, -latest_count:]) * signs > 0).all(axis=1)
+    is_trend = (steps > 0).sum(axis=1) >= np.maximum(step_counts, _MIN_TREND_STEP_COUNT - is_steep)
     # The Poisson part of a step is smaller at a higher level. The larger of its two weeks determines it,
     # since a week without sales beside a large one is lumpy demand.
     min_variance = (_MIN_CHANGE / _NOISE_MULTIPLE) ** 2
     poisson_variances = np.exp(-np.maximum(nearest, log_levels))
-    step_variances = np.exp(-np.maximum(earlier_weeks[:, 1:], earlier_weeks[:, :-1]))
     variance_ratios = (min_variance + poisson_variances[:, None]) / (min_variance + step_variances)
     steps = np.sort(np.abs(steps) * np.sqrt(variance_ratios.clip(max=1)))
     ranks = (_STEP_QUANTILE * step_counts).astype(int)  # `nanquantile` would loop over the products.

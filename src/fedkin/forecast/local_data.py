@@ -100,7 +100,12 @@ class LocalData:
         extended = history.append_closed_periods(self.window.gap_period_count, running_date)
         # The discount of a bulk sale is no regular price.
         extended = dataclasses.replace(extended, prices=clear_bulk_prices(history, find_bulk_sales(history)))
-        self._table = FeatureTable(extended.fill_regular_prices(MAX_HORIZON[history.period_days]), region)
+        # `exclude_running_periods` has marked the rows of running sales as not in stock.
+        first_rows = sales.rows.filter(pl.col("date") == self.window.first_date)
+        running = first_rows.filter(~pl.col("in_stock").fill_null(True).any().over("product"))["product"]
+        is_running = np.isin(history.product_indexes, list(map(local_catalog.find_index, running)))
+        extended = extended.fill_regular_prices(MAX_HORIZON[history.period_days], is_running)
+        self._table = FeatureTable(extended, region)
         self._training_table = self._table.truncate(self._training_count)
         self._training_table.assumes_restocking = False
         self._holdout_units = history.units[self._training_count : holdout_stop]

@@ -31,8 +31,8 @@ _PRIOR_TAIL_COUNT = 6
 _FIRST_WIDENING, _FIRST_RIDGE = 3.0, 0.01
 _ITERATION_COUNT = 3
 _BLOCK_DECAY = 0.85
-# From this share, chance explains what the blocks do not have in common, and the prior allows for it.
-_FULL_RECURRING_SHARE = 0.5
+# Beyond this multiple of a usual block's, an effect of the day of the month comes from a single event.
+_MAX_BLOCK_RATIO = 3.0
 # The noise of one period is correlated between products, so more products than this add little evidence.
 _MAX_INDEPENDENT_PRODUCT_COUNT = 8
 
@@ -95,14 +95,13 @@ def fit_local_effects(
     responses -= log_offsets.reshape(shape)
     block_weights = np.float32(_BLOCK_DECAY) ** np.arange(block_count, dtype=np.float32)[::-1, None]
     moments = np.empty((product_count, covariate_count + 1, covariate_count + 1))
-    month_sums = np.zeros((block_count, MONTH.stop - MONTH.start))
+    month_moments = np.empty((product_count, block_count, MONTH.stop - MONTH.start, covariate_count + 1))
     for start in range(0, product_count, 256):  # All products at once would copy the covariates twice.
         part = slice(start, start + 256)
         rows = np.concatenate([covariates.reshape(*shape, -1)[part], responses[part, ..., None]], axis=3)
         rows -= (weights[part] / counts[part].clip(1))[:, :, None] @ rows
         rows *= (weights[part] * np.sqrt(block_weights))[..., None]
-        precisions = 1 / (_PRIOR_VARIANCE + 1 / means[part])
-        month_sums += np.tensordot(precisions, (rows[..., None, :, -1] @ rows[..., MONTH])[:, :, 0], 1)
+        month_moments[part] = rows[..., MONTH].swapaxes(2, 3) @ rows
         rows = rows.reshape(len(rows), period_count, -1)
         moments[part] = rows.transpose(0, 2, 1) @ rows
     degrees_of_freedom = ((counts - 1).clip(0) * block_weights).sum(axis=(1, 2))
@@ -110,20 +109,25 @@ def fit_local_effects(
     excesses = moments[is_measured, -1, -1] / degrees_of_freedom[is_measured] - 1 / means[is_measured]
     prior_variance = max(_PRIOR_VARIANCE, float(np.median(excesses)) if len(excesses) else 0)
     effects = _solve_hierarchy(moments, degrees_of_freedom, prior_variance + 1 / means)
+    # Offers and weekdays fall on other days in each month, so the months are compared without their effects.
+    other_sums = np.vecdot(month_moments[..., : MONTH.start], effects.total[:, None, None, : MONTH.start])
+    month_sums = np.tensordot(1 / (_PRIOR_VARIANCE + 1 / means), month_moments[..., -1] - other_sums, 1)
     share = _estimate_recurring_share(month_sums, (counts.sum(axis=0) * block_weights)[:, 0])
-    share = min(1, share / _FULL_RECURRING_SHARE)
     effects.own[:, MONTH] *= share
     effects.store_own[MONTH] *= share
     return effects
 
 
 def _estimate_recurring_share(block_sums: Doubles, block_weights: Floats) -> float:
-    """Return the part of the summed `block_sums` (block, covariate) that the blocks have in common."""
-    total_square = np.square(block_sums.sum(axis=0)).sum()
-    pair_share = 1 - np.square(block_weights).sum() / max(block_weights.sum() ** 2, 1e-9)
-    if total_square * pair_share < 1e-9:
+    """Return the part of the summed `block_sums` (block, covariate) that no exceptional block supplies."""
+    total = block_sums.sum(axis=0)
+    if total @ total < 1e-9:
         return 1.0
-    return float(np.clip((1 - np.square(block_sums).sum() / total_square) / pair_share, 0, 1))
+    sizes = np.linalg.norm(block_sums, axis=1) / block_weights.clip(1e-9)
+    # One event can lie in two of three blocks, so this is just below the median.
+    usual_size = np.quantile(sizes[block_weights > 0], 0.45, method="lower")
+    shares = (_MAX_BLOCK_RATIO * usual_size / sizes.clip(1e-9)).clip(max=1)
+    return float(np.clip(shares @ block_sums @ total / (total @ total), 0, 1))
 
 
 def compute_design_shares(weights: Floats, covariates: Floats, block_length: int, variance: float) -> Floats:

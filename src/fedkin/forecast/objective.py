@@ -71,11 +71,15 @@ def compute_residuals(examples: Examples, means: Any) -> Any:
     The loss is a negative binomial quasi-likelihood. Huber's clipping keeps single peaks from deciding a
     slope, but would move the forecast toward the median. So what it cuts off is spread over all examples.
     """
-    scales = means + UNITS_OFFSET
+    # A product that may be out of stock sells nothing or its whole demand, which therefore sets the scale.
+    demands = means * np.e ** -examples.get_feature("log_availability").astype(np.float32)
+    scales = demands + UNITS_OFFSET
     units = examples.units.clip(max=_MAX_UNITS_RATIO * (means.clip(examples.levels) + UNITS_OFFSET))
     residuals = (means - units) / scales
     noise = examples.get_feature("noise").astype(np.float32)
-    limits = _MAX_STANDARD_RESIDUAL * ((noise * means) ** 2 + means + 1) ** 0.5 / scales
+    limits = (
+        _MAX_STANDARD_RESIDUAL * ((noise * means) ** 2 + means * (demands - means + 1) + 1) ** 0.5 / scales
+    )
     clipped = residuals.clip(-limits, limits)
     return clipped + limits * (residuals - clipped).mean() / limits.mean()
 

@@ -87,7 +87,7 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
     `sales` comes from `align_periods`. From `today` on, a row with 0 units or a promotion is a plan that
     lists no product, and so is one with many units or one that ends a price cut. The first sale of a product
     lists it, and so do several units after `MAX_OUT_OF_STOCK_DAYS` with at most leftovers.
-    Other sales of a running period are dropped.
+    Other sales of a running period are dropped. A plan stays until its product's first sale.
     """
     period = (sales.period_days or 1) * _DAY
     has_running_sales = first_date >= today  # An earlier order date hides them too.
@@ -105,8 +105,9 @@ def exclude_running_periods(sales: SalesTable, first_date: datetime.date, today:
         is_plan |= is_launch | (is_current & (has_valid_price | (pl.col("promotion") > 0)))
     last_date = sales.rows.select(pl.col("date").filter(is_complete, units > 0).max()).item()
     is_after_sales = pl.col("date") > (last_date or datetime.date.min)
+    is_awaited = (units.is_null() | ~is_complete).all().over("product")
     rows = sales.rows.filter(
-        pl.when(is_complete).then(units.is_not_null() | is_after_sales).otherwise(is_plan)
+        pl.when(is_complete).then(units.is_not_null() | is_after_sales | is_awaited).otherwise(is_plan)
     )
     rows = rows.with_columns(
         units=pl.when(is_complete).then(units),

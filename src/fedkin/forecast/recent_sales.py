@@ -27,6 +27,7 @@ _MAX_LOG_FACTOR = 3.0
 _RATIO_DEVIATION = 0.2
 _LEVEL_CHANGE_DEVIATION = 0.3
 _WEEKDAY_HALF_LIFE_DAYS = 21
+_MAX_USUAL_WEEKDAY_RANGE = math.log(2)
 # A product with at most this share of the longest history counts as new.
 _NEW_PRODUCT_SHARE = 0.2
 
@@ -78,7 +79,8 @@ class RecentSales:
         level_decays = self.decays[:, LEVEL]
         self.factors *= compute_guard_factors(window, self.factors, level_decays, reader.period_days)
         variances = self.effects.variances * self.seasons.unexplained_shares
-        self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T) & (self.periods >= 0)
+        self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T)
+        self.is_observed &= self.periods >= reader.zero_runs.schedule_starts[origin][:, None]
         """`window.is_used` with the inferred stock-outs."""
         plain_levels = divide_sums(window.units @ level_decays, window.is_used * self.factors @ level_decays)
         self.dispersions = (variances - 1 / plain_levels).clip(0.002, 4)
@@ -128,12 +130,19 @@ class RecentSales:
     def weigh_periods(self, window: Window, factors: Floats) -> tuple[Floats, Floats]:
         """Return units and exposures with negative binomial weights, so that no promotion decides a mean.
 
-        All weekdays weigh the same. Otherwise a shrunk weekday effect would change the week's total.
+        The weekdays of a product with a strong pattern weigh the same. Otherwise a shrunk weekday effect
+        would change the week's total. For other products, equal weights only add noise.
         """
-        changes = window.covariates[..., WEEKDAYS] - self.usual_covariates[:, None, WEEKDAYS]
-        other_factors = factors / np.exp(np.vecdot(changes, self._coefficients[:, None, WEEKDAYS]))
+        other_factors = factors / self._compute_schedule_factors(window)
         weights = window.is_used * (1 + self._excess_ratios) / (1 + self._excess_ratios * other_factors)
         return weights * window.units, weights * factors
+
+    def _compute_schedule_factors(self, window: Window) -> Floats:
+        """Return the weekday effects of products that sell mostly on a few weekdays, and 1 for the others."""
+        changes = window.covariates[..., WEEKDAYS] - self.usual_covariates[:, None, WEEKDAYS]
+        effects = self._coefficients[:, None, WEEKDAYS]
+        shares = (np.ptp(effects, axis=2) / _MAX_USUAL_WEEKDAY_RANGE - 1).clip(0, 1)
+        return np.asarray(np.exp(shares * np.vecdot(changes, effects)))
 
     def compare_sales(self, units: Floats, exposures: Floats, levels: Floats) -> LogRatios:
         """Return the log ratios of `units` / `exposures` to `levels`. They are 0 without exposure."""
@@ -151,8 +160,8 @@ class RecentSales:
         levels = self.levels[:, None]
         offsets = 0.1 * levels + 0.5
         log_ratios = np.log((self.window.units + offsets) / (levels * self.factors + offsets))
-        means: Floats = log_ratios * self.window.is_used @ self.decays / (self.counts + 0.1)
-        return means
+        weights = self.window.is_used * self._compute_schedule_factors(self.window)
+        return np.asarray(log_ratios * weights @ self.decays / (weights @ self.decays + 0.1))
 
     def compare_weekdays(self) -> Floats:
         """Return, per step of the horizon, what `effects` leaves of its weekday's recent sales."""

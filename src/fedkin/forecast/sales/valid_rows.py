@@ -21,6 +21,7 @@ MIN_OUTLIER_RATIO = 1000
 MAX_LEFT_OUT_FRACTION = 0.5
 MAX_UNREADABLE_FRACTION, MAX_UNREADABLE_ROW_COUNT = 0.02, 2
 """A file in which more sales than both are unreadable would give too small an order. A footer has fewer."""
+_MAX_PLAN_AGE = datetime.timedelta(days=28)
 _COMPARED_ROW_COUNT, _MIN_CUT_RATIO = 28, 4
 
 
@@ -55,6 +56,11 @@ def remove_invalid_rows(
     unreadable_count, all_count = all_rows.select((is_sale & is_unreadable).sum()).item(), all_rows.height
     rows, left_out = remove_rows(all_rows, checks)
     is_expired = units.is_null() & ~is_plan.fill_null(False)
+    # A recent plan with a price lists its product until the first sale.
+    is_awaited = (
+        pl.col("units_text").is_null() & pl.col("price").is_not_null() & (date >= today - _MAX_PLAN_AGE)
+    )
+    is_expired &= ~is_awaited.all().over("product") | last_sale_date.is_null()
     # One expired plan row for each product is usual. Many more mean that the units are in another column.
     plan_count = rows.select(
         pl.col("product").filter(is_expired, pl.col("price").is_not_null()).n_unique()

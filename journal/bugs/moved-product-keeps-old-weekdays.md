@@ -1,0 +1,17 @@
+# A product that had moved to one weekday was forecast on all
+
+**Found by** an independent tester (a model) of the store agent's fixes.
+
+**Symptom.** 24 days after the move, the order was 934 for 480 (0.5.0: 836). Where the total was right, the days were not: 10 to 15 units on each, for 87 on one.
+
+**Cause.** The first two weeks of zeros stayed stock-outs, and months of the old weekdays outweighed the new ones.
+
+**Fix.** The third equal run of zeros explains the first two. If those were improbable, the product's history starts there while the schedule holds. Nine generated stores get 0.90 to 1.05 times the demand, on the right day.
+
+**Failed attempt.** With only the first two weeks restored, the total was 1.44 times the demand. Letting the level guard compare equal weekdays then fixed the baseline's total. But the network learned to lower the empty days without raising the full one, and orders were 0.55 to 0.8 times the demand.
+
+**Products of a single weekday** got a fifth too little for a related reason. The input `geometric_trends` counted six empty days against the one that matters. It now weighs a strong pattern's days by their effect: 0.94 and 0.97 instead of 0.80.
+
+**Cost.** Such a product loses its earlier seasons and price effects. Before the third run, the zeros are still stock-outs, which have the same sales.
+
+**Tests.** `test_product_that_has_moved_to_one_weekday_is_forecast_on_that_weekday`, and the generated stores of `create_recent_weekday_restriction` and `create_weekday_launch`.
