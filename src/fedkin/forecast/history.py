@@ -236,7 +236,7 @@ class SalesHistory:
         promotions = np.pad(self.promotions, padding)
         known_prices = np.where(promotions == 0, prices, np.nan)
         sale_prices = np.vstack([known_prices[:count], np.where(is_running, known_prices[count], np.nan)])
-        known_prices[count, is_running] = np.nan
+        known_prices[count] = np.where(is_running, np.nan, known_prices[count])
         regular_prices, ratios = estimate_regular_prices(sale_prices, self.period_days)
         for period in range(count, count + horizon):
             weekday_ratios = ratios[:, period % ratios.shape[1]]

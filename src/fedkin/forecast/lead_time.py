@@ -71,7 +71,7 @@ def forecast_lead_time_demand(
     )
     past_levels, errors, weights = _collect_errors(parameters, table, period_count)
     group_count = min(max(len(weights) // _MIN_GROUP_ERROR_COUNT, 1), _MAX_GROUP_COUNT)
-    boundaries = np.quantile(past_levels, np.arange(1, group_count) / group_count) if len(weights) else []
+    boundaries = np.quantile(past_levels if len(weights) else 0, np.arange(1, group_count) / group_count)
     past_groups = np.searchsorted(boundaries, past_levels)
     prior_weights = np.full(len(_PRIOR_ERRORS), _PRIOR_ERROR_COUNT / len(_PRIOR_ERRORS))
     group_quantiles = [

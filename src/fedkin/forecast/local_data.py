@@ -103,7 +103,8 @@ class LocalData:
         # `exclude_running_periods` has marked the rows of running sales as not in stock.
         first_rows = sales.rows.filter(pl.col("date") == self.window.first_date)
         running = first_rows.filter(~pl.col("in_stock").fill_null(True).any().over("product"))["product"]
-        is_running = np.isin(history.product_indexes, list(map(local_catalog.find_index, running)))
+        running_indexes = np.array(list(map(local_catalog.find_index, running)), np.int64)
+        is_running = np.isin(history.product_indexes, running_indexes)
         extended = extended.fill_regular_prices(MAX_HORIZON[history.period_days], is_running)
         self._table = FeatureTable(extended, region)
         self._training_table = self._table.truncate(self._training_count)

@@ -21,7 +21,7 @@ def estimate_regular_prices(
     padding = (7 * _WEEK_COUNT, -len(prices) % 7), (0, 0)
     weeks = np.pad(prices, padding, constant_values=np.nan).reshape(-1, 7, prices.shape[1])
     # A weekday's discount recurs if it had one in each of the last three weeks with a price, or in both.
-    ratios = (weeks / np.fmax.reduce(weeks, axis=1, keepdims=True))[-_WEEK_COUNT:]
+    ratios = np.asarray(weeks / np.fmax.reduce(weeks, axis=1, keepdims=True), np.float32)[-_WEEK_COUNT:]
     ratios = np.sort(_select_last_known(ratios, 3), axis=0)
     is_recurring = (ratios[1] < 1) & (ratios[2] != 1)
     ratios = np.where(is_recurring, ratios[[1, 0]], 1)
