@@ -15,3 +15,5 @@ The first version listed only rehearsals. A tester then saw the same 401 from a 
 **Test.** `test_real_token_gets_no_final_answer_where_a_rehearsal_was` and `test_deleted_copy_gives_a_valid_token_no_final_answer` in `tests/transfer/test_rehearsals.py`.
 
 **Cost.** One list in the replicated state. A deleted rehearsal's test clients get 503 too, and so do the clients of a deleted federation whose backup was restored and deleted again.
+
+**Another trigger.** An independent tester (a model) who read this fix moved a rehearsal and deleted its source, whose redirect then trapped real clients. From level 2 that deletion ends the redirect.

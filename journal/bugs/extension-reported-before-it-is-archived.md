@@ -14,3 +14,6 @@ changed since the backup's time are repeated. Taking all of the last record's wo
 `tests/transfer/test_outdated_copies.py`.
 
 **Cost.** The request waits for one write to the archive.
+
+**A bug in this fix.** An independent tester (a model) who read this fix restored and resumed an older file, and then a newer one, which got the older one's settings. The values with which a chain or a saved history
+began counted as changes. Only the differences from them do now. `test_newer_file_keeps_its_settings_after_an_older_one_has_served` shows it.

@@ -17,3 +17,6 @@ An older file or snapshot of the owner's own disks gets no such refusal: the ope
 **Test.** `test_former_owner_does_not_serve_without_the_uploads_of_its_lost_successor` in `tests/transfer/test_outdated_copies.py`.
 
 **Cost.** A listing of the backups and one manifest for each plan of a copy that has served. Not measured.
+
+**Another trigger.** An independent tester (a model) who read this fix restored from the archive while the owner still served, and resumed later. That is now refused too if the same backup has grown.
+`test_standby_does_not_serve_without_the_uploads_since_its_restore` shows it. If the owner has begun another backup since, the copy passes for a chosen previous one.

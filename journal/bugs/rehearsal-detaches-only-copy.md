@@ -13,3 +13,6 @@ the federation there, or replaced it by that cluster's own backup. Copied disks,
 **Test.** `test_only_real_copy_does_not_become_a_rehearsal` in `tests/transfer/test_outdated_copies.py`.
 
 **Cost.** A clone that no node recognizes as one can no longer become a rehearsal through `suspend` or `restore --replace`.
+
+**A bug in this fix.** An independent tester (a model) who read this fix found that a move's source without an archive could not rehearse its own backup. The redirect now shows that it is not the owner.
+`test_source_of_a_move_without_an_archive_can_rehearse_its_own_backup` shows it.

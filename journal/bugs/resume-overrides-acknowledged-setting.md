@@ -11,4 +11,4 @@
 **Test.** `test_setting_that_the_resumption_would_override_is_not_acknowledged` in `tests/transfer/test_suspended_copies.py`, and
 `test_setting_that_the_resumption_would_override_is_refused_over_http` in `tests/transfer/test_outdated_copies.py`.
 
-**Cost.** The later value is in effect from `resume` until the repetition. The request's other settings are applied. Recording the names needs a change of the ledger's state.
+**Cost.** The later value is in effect from `resume` until the repetition. The node refuses before it commits, unless the request itself returns a changed setting to the backup's value. Then, and if only a saved state has the later value, the other settings are applied. Recording the names needs a change of the ledger's state.

@@ -20,3 +20,6 @@ Two rows have a fix whose cost is higher than the bug's.
 |---|---|---|
 | A snapshot from the last `archive_interval_s` | A power loss at that moment, or a rollback to it after one more version was served | Raising all versions at every start of all nodes is right in both. It would give every client a new version and a restore mark at each such start, and end the continuity of versions that restarts have had since 0.1.0. The library states its version, so it is refused, and the node logs `rollback_suspected` |
 | A delayed revocation or setting without preconditions | The bytes are a proxy's copy of an old request, or a new request | Requiring preconditions, or only for readmitted clients. A script that follows the API's documentation would then fail to revoke a leaked token, which is worse than a revocation too many. Changes that cannot be undone, which are erasures, deletions and shorter retentions, do require them in these cases |
+
+An independent tester (a model) agreed with these cases, with three reservations that are not built. The workstation could save `credential_time_ms` with an archive too, and so notice an archive
+that was rolled back past its own revocations. A renewal that is due but not expired could wait for the archive. And the lease is a fix with a cost, so that case is not strictly undecidable.

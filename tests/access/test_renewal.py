@@ -301,10 +301,17 @@ def test_restore_of_a_backup_from_before_the_renewals(tmp_path, has_archive, ear
         assert store.send(old_token, path="/token").status == 401
 
 
-def test_restore_of_a_file_revives_no_token_whose_renewal_only_the_continuous_backup_has(tmp_path):
-    with LocalCluster(1, archive=tmp_path / "archive", node_settings=SETTINGS) as lost:
+@pytest.mark.parametrize("source", ["file", "archive"])
+def test_restore_revives_no_token_whose_renewal_only_the_continuous_backup_has(source, tmp_path):
+    options = {"archive": tmp_path / "archive", "node_settings": SETTINGS}
+    with LocalCluster(1, **options) as lost, LocalCluster(1, **options) as restored:
         store = Store(lost, tmp_path, "chain", lifetime_s=1)
         transfer.back_up_federation(lost.admin, "chain", tmp_path / "backup")
+        if source == "file":
+            transfer.restore_federation(restored.admin, tmp_path / "backup")
+        else:
+            wait_for_backup(lost)
+            transfer.restore_from_archive(restored.admin, "chain")
         tokens = [store.credentials.token]
 
         def renew_token():
@@ -319,7 +326,7 @@ def test_restore_of_a_file_revives_no_token_whose_renewal_only_the_continuous_ba
 
         wait_until(renew_token, "the chain defers renewals", timeout_s=120)
         wait_for_backup(lost)
-    with clusters.restore_backup(tmp_path / "backup", tmp_path / "archive") as restored:
+        lost.kill_node(0)
         resume_federation(restored, "chain", "--take-over")
         store.use_cluster(restored)
         assert [each for each in tokens if store.send(each, path="/token").status != 401] == tokens[-1:]

@@ -115,8 +115,11 @@ def test_setting_that_the_resumption_would_override_is_refused_over_http(tmp_pat
         transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
         cluster.admin.update_settings("chain", {"neighbor_count": old_count + 1})
         transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
-        response = send_admin_request(cluster, "PATCH", "/settings", {"neighbor_count": old_count})
+        response = send_admin_request(
+            cluster, "PATCH", "/settings", {"neighbor_count": old_count, "share": 2}
+        )
         response.assert_error(409, "conflict", "repeat this one after 'resume'")
+        assert cluster.admin.get_federation("chain").settings.share == 1
         with pytest.raises(ConflictError, match="after 'resume'"):
             cluster.admin.update_settings("chain", {"neighbor_count": old_count})
 
@@ -163,3 +166,41 @@ def test_restore_in_a_fenced_owner_deletes_no_upload_that_only_it_has(tmp_path):
         assert "only this copy has" in run_command(owner, *restore, "--replace", exit_code=1)
         run_command(owner, "federation", "backup", "chain", tmp_path / "backup")
         run_command(owner, *restore, "--replace")
+
+
+def test_standby_does_not_serve_without_the_uploads_since_its_restore(tmp_path):
+    options = {"archive": tmp_path / "archive", "node_settings": SETTINGS}
+    with LocalCluster(1, **options) as owner, LocalCluster(1, **options) as standby:
+        client, _ = create_federation(owner)
+        wait_for_backup(owner)
+        transfer.restore_from_archive(standby.admin, "chain")
+        assert sync_client(client, 2).status == 200
+        wait_for_backup(owner)
+        suspend_federation(owner, "chain")
+        assert "sequence 2 of a" in run_command(standby, *RESUME, exit_code=1)
+        transfer.restore_from_archive(standby.admin, "chain", replaces=True)
+        run_command(standby, *RESUME, "--keep-training")
+        assert send_admin_request(standby, "GET", "/clients/a/uploads/2").status == 200
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_newer_file_keeps_its_settings_after_an_older_one_has_served(has_archive, tmp_path):
+    with LocalCluster(1, archive=None) as lost:
+        create_federation(lost)
+        for count in 3, 4:
+            lost.admin.update_settings("chain", {"neighbor_count": count})
+            transfer.back_up_federation(lost.admin, "chain", tmp_path / f"{count}.backup")
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        for count in 3, 4:
+            transfer.restore_federation(cluster.admin, tmp_path / f"{count}.backup", replaces=True)
+            run_command(cluster, *RESUME, "--take-over", "--trust-credentials", "--keep-training")
+        assert get_phase(cluster)["settings"]["neighbor_count"] == 4
+
+
+def test_source_of_a_move_without_an_archive_can_rehearse_its_own_backup(tmp_path):
+    with LocalCluster(1, archive=None) as source, LocalCluster(1, archive=None) as destination:
+        create_federation(source)
+        transfer.back_up_federation(source.admin, "chain", tmp_path / "backup")
+        transfer.move_federation(source.admin, destination.admin, "chain", destination.endpoints, None)
+        transfer.restore_federation(source.admin, tmp_path / "backup", replaces=True)
+        assert "REHEARSAL" in run_command(source, *RESUME, "--rehearsal")

@@ -201,6 +201,8 @@ def test_real_token_gets_no_final_answer_where_a_rehearsal_was(first, second, re
     rehearse_restore(second, name, path)
     run_command(second, "federation", "move", name, "--to", replacement.admin_path)
     assert get_read_status(second) == 503
+    second.admin.delete_federation(name, confirm=name)
+    assert get_read_status(second) == 503
     replacement.admin.delete_federation(name, confirm=name)
     assert get_read_status(replacement) == 503
     run_command(first, "federation", "move", name, "--to", replacement.admin_path)

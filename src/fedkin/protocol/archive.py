@@ -185,7 +185,7 @@ class TakeOverPlan(Struct, frozen=True):
     lacks_history: bool = False
     """Whether the chain is incomplete because it does not know the history of the restored backup."""
     later_upload: Receipt | None = None
-    """For a copy that has served here, an upload that only another cluster's continuous backup has."""
+    """An upload that only the latest continuous backup has. A file or a previous backup has none."""
     needs_training_statement: bool = False
     """Whether the restore has replaced a later state. Only then can `discards_training` be required."""
 

@@ -26,6 +26,13 @@ def list_changed_settings(first: FederationSettings, second: FederationSettings)
     return [name for name, value in asdict(first).items() if getattr(second, name) != value]
 
 
+def repeat_changed_settings(
+    current: FederationSettings, base: FederationSettings, later: FederationSettings
+) -> FederationSettings:
+    """Return `current` with the changes from `base` to `later`."""
+    return replace(current, **{name: getattr(later, name) for name in list_changed_settings(base, later)})
+
+
 def merge_settings(
     current: FederationSettings, plan: TakeOverPlan, local_settings: FederationSettings | None
 ) -> FederationSettings:

@@ -301,6 +301,8 @@ class PhaseStatus(Struct, frozen=True):
     extensions: list[Extension] = []
     source_endpoints: list[str] = []
     """Of the cluster from which it was moved here, which keeps a copy until that is deleted."""
+    source_settings: tuple[float, FederationSettings] | None = None
+    """The Unix time and the settings of the state that was imported."""
 
     @property
     def has_served(self) -> bool:

@@ -10,7 +10,12 @@ from fedkin.protocol.archive import TakeOverPlan
 from fedkin.protocol.extensions import Extension, count_missing_extensions
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import LoggedRollback, list_missing_rollbacks
-from fedkin.protocol.take_over import describe_unknown_changes, list_changed_settings, merge_settings
+from fedkin.protocol.take_over import (
+    describe_unknown_changes,
+    list_changed_settings,
+    merge_settings,
+    repeat_changed_settings,
+)
 from fedkin.protocol.transfer import (
     COUNTER_MARGIN,
     HistoryId,
@@ -39,6 +44,7 @@ class LocalChanges:
     """In which `settings_generation` counts."""
     source_id: str = ""
     """Of that history's import, if any."""
+    source_settings: tuple[float, FederationSettings] | None = None
     unconfirmed_ids: set[str] = field(default_factory=set)
     """The clients that only another cluster's unresumed copy has changed, which may have been a test."""
     extensions: list[Extension] = field(default_factory=list)
@@ -97,7 +103,14 @@ class MissingChanges:
         if local.time_s < self.report.time_s:
             return None
         if not status.has_served:
-            return local.settings
+            is_source = is_same_import(local.history_id, get_source_history_id(status.source_id or ""))
+            if is_source or not (local.settings and local.source_settings and status.settings):
+                return local.settings
+            time_s, base = local.source_settings
+            if time_s >= self.report.time_s:
+                return local.settings
+            # That history began with an older backup, whose values are no changes.
+            return repeat_changed_settings(status.settings, base, local.settings)
         if is_same_import(get_source_history_id(local.source_id), status.history_id):
             return local.settings  # A move or restore of this copy has served since.
         # Otherwise only a rollback of its disks makes it older. Each import counts the generations anew.

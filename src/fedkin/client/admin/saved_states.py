@@ -63,6 +63,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     """Whether it has only the changes during one suspension. It has a file of its own then."""
     sequence_sum: int = 0
     """Of the clients' highest sequences. Unlike `round_id`, it does not rise again in an idle cluster."""
+    source_settings: tuple[float, FederationSettings] | None = None
 
     @classmethod
     def from_clients(
@@ -87,6 +88,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
             source_id=status.source_id or "",
             settings_generation=status.settings_generation,
             extensions=status.extensions,
+            source_settings=status.source_settings,
             sequence_sum=sum(each.sequence for each in clients),
         )
 
@@ -102,7 +104,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
         )
         changes.extension_count, changes.rollback_log = self.extension_count, self.rollback_log
         changes.settings_generation, changes.history_id = self.settings_generation, self.history_id
-        changes.source_id = self.source_id
+        changes.source_id, changes.source_settings = self.source_id, self.source_settings
         for client in clients:
             if client.erased_sequence < self.undated_erasures.get(client.client_id, 0):
                 changes.add_states({client.client_id: CredentialState(0, 0, None, 1)})

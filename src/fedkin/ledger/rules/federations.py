@@ -165,6 +165,8 @@ def apply_deletion(state: LedgerState, record: DeletionRecord) -> Verdict:
     cluster.deleted_federations.append(record.federation)
     if is_copy and cluster.level >= 2:
         cluster.deleted_copies.append(record.federation)
+        if federation.lifecycle.is_rehearsal and record.federation not in cluster.pending_moves:
+            cluster.locations.pop(record.federation, None)  # Real clients would follow it too.
     cluster.expiry_scans.pop(record.federation, None)
     return Verdict.APPLIED
 

@@ -6,7 +6,7 @@ from fedkin.ledger.state import Federation, LedgerState
 from fedkin.protocol.archive import ControlRecord, TakeOverPlan
 from fedkin.protocol.extensions import count_missing_extensions
 from fedkin.protocol.messages import FederationSettings
-from fedkin.protocol.take_over import list_changed_settings
+from fedkin.protocol.take_over import list_changed_settings, repeat_changed_settings
 from fedkin.protocol.transfer import (
     ExportSummary,
     HistoryId,
@@ -81,11 +81,11 @@ async def _find_later_settings(
     objects: ArchiveObjects, head: ControlRecord, summary: ExportSummary
 ) -> FederationSettings:
     """Without a common history, only the clocks tell which of the chain's changes followed the backup."""
-    async for record in objects.iterate_records(head.federation, head.origin_id):
-        if record.time_ms < 1000 * summary.time_s:
-            names = list_changed_settings(record.settings, head.settings)
-            return replace(summary.settings, **{name: getattr(head.settings, name) for name in names})
-    return head.settings
+    base = head
+    async for base in objects.iterate_records(head.federation, head.origin_id):
+        if base.time_ms < 1000 * summary.time_s:
+            break
+    return repeat_changed_settings(summary.settings, base.settings, head.settings)
 
 
 async def _list_unarchived_settings(

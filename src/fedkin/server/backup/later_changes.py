@@ -22,6 +22,7 @@ from fedkin.server.backup.directory import (
     list_backups,
 )
 from fedkin.server.backup.formats import Manifest
+from fedkin.server.backup.predecessors import find_source_backup
 from fedkin.server.state.context import NodeContext
 
 
@@ -30,14 +31,20 @@ async def find_later_upload(
 ) -> Receipt | None:
     """Return the last upload of the latest backup, if another cluster wrote that and `federation` lacks it.
 
-    A copy with that receipt descends from the backup, and so has all its uploads.
+    So it does if that backup has grown since its restore. A copy with that receipt descends from the backup.
     """
     if not (backup := await _find_latest_backup(store, federation.name, origin_id)):
         return None
-    _, manifest = backup
-    if not manifest.last_upload or get_cluster_id(manifest.history_id) == context.config.cluster_id:
+    (directory, manifest), imported = backup, federation.lifecycle.imported
+    if not manifest.last_upload:
         return None
     _, receipt = manifest.last_upload
+    if imported and federation.lifecycle.generation == 1:  # A file or a previous backup was chosen as it is.
+        is_source = find_source_backup(federation) == directory.backup_id
+        counts = [each.upload_count if each else 0 for each in (imported.summary, manifest.summary)]
+        return receipt if is_source and counts[0] < counts[1] else None
+    if get_cluster_id(manifest.history_id) == context.config.cluster_id:
+        return None
     client = federation.clients.get(receipt.client_id)
     if not (client and contains_sequence(client.used_sequences, receipt.sequence)):
         return receipt

@@ -167,6 +167,13 @@ class AdminRoutes:
                 raise PermissionDeniedError("share and max_storage_bytes need an owner of the whole cluster")
             return changed
 
+        if (old := await self._node.admin.read_federation(name)).lifecycle.phase == "suspended":
+            values, plan = (
+                msgspec.to_builtins(old.settings),
+                await self._take_over.get_plan(name, is_rehearsal=True),
+            )
+            unchanged_names = [key for key, value in changes.items() if values.get(key) == value]
+            check_settings_kept(name, unchanged_names, old.settings, plan, None)
         federation = await self._node.admin.update_settings(
             name, apply_changes, _get_change_precondition(request)
         )

@@ -133,6 +133,7 @@ def list_unarchived_names(state: LedgerState) -> list[str]:
 
 def create_phase_status(config: NodeConfig, state: LedgerState, federation: Federation) -> PhaseStatus:
     cluster_id, lifecycle = config.cluster_id, federation.lifecycle
+    summary = lifecycle.imported.summary if lifecycle.imported else None
     return PhaseStatus(
         cluster_id,
         lifecycle.phase,
@@ -155,4 +156,5 @@ def create_phase_status(config: NodeConfig, state: LedgerState, federation: Fede
         rollback_log=lifecycle.rollback_log,
         extensions=list_extensions(federation.definition.list_shapes()),
         source_endpoints=lifecycle.source_endpoints,
+        source_settings=(summary.time_s, summary.settings) if summary else None,
     )

@@ -259,7 +259,10 @@ class TakeOverService:
                 )
             if plan.chain_state != "unreachable" and not federation.lifecycle.is_rehearsal:
                 plan = await self._add_owner(federation, findings._replace(plan=plan), is_rehearsal)
-            if archiver and status.has_served and plan.head and plan.head.phase != "deleted":
+            may_be_outdated = status.has_served or (
+                status.phase == "suspended" and ARCHIVE_SOURCE_MARKER in (status.source_id or "")
+            )
+            if archiver and may_be_outdated and plan.head and plan.head.phase != "deleted":
                 store, origin_id = archiver.objects.store, findings.origin_id
                 receipt = await self._backups.find_later_upload(context, store, federation, origin_id)
                 plan = replace(plan, later_upload=receipt)
@@ -359,7 +362,7 @@ class TakeOverService:
             client_id: convert_credential(credential, federation.clients.get(client_id))
             for client_id, credential in content.credentials.items()
         }
-        if head.settings.token_lifetime_s and _may_lack_renewals(federation):
+        if head.settings.token_lifetime_s and federation.lifecycle.phase == "suspended" and not chain:
             states |= await self._backups.find_later_renewals(
                 objects.store, federation.name, origin_id, states
             )
@@ -422,13 +425,6 @@ def _add_changes(federation: Federation, findings: _Findings) -> TakeOverPlan:
     return replace(findings.plan, changes=changes, erased_ids=sorted(erased_ids))
 
 
-def _may_lack_renewals(federation: Federation) -> bool:
-    """Neither the owner nor a restore of the continuous backup lacks one that this backup has."""
-    lifecycle = federation.lifecycle
-    source_id = lifecycle.imported.source_id if lifecycle.imported and lifecycle.generation == 1 else ""
-    return lifecycle.phase == "suspended" and not lifecycle.chain and ARCHIVE_SOURCE_MARKER not in source_id
-
-
 def _list_changed_clients(federation: Federation) -> list[str]:
     """Return those that were enrolled, rotated, revoked, erased or repartitioned during the suspension."""
     lifecycle = federation.lifecycle
@@ -456,10 +452,12 @@ def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:
 def _was_served_last(federation: Federation, status: PhaseStatus) -> bool:
     """Whether an administrator has suspended it here, or has replaced it by this cluster's own backup."""
     lifecycle = federation.lifecycle
+    if lifecycle.hand_over or lifecycle.suspended_location:
+        return False
     if not status.has_served:
         return lifecycle.is_replacement and get_cluster_id(status.source_id or "") == status.cluster_id
     # A suspension for copied disks does not raise the floor to the start of its history.
-    return lifecycle.history_start_ms == lifecycle.counter_floor and not lifecycle.hand_over
+    return lifecycle.history_start_ms == lifecycle.counter_floor
 
 
 def _compute_floor(plan: TakeOverPlan) -> int:
