@@ -14,3 +14,5 @@ stops the cluster: the bytes are gone all the same, and then so is the quorum. T
 **Limits.** The HTTP call does not ask, and neither does a resize during which the loss occurs.
 
 **Test.** `test_resize_that_would_make_a_loss_final_is_refused_until_the_disk_returns`.
+
+**Replacements (check-11)** erase the earlier disk too, and are now refused in the same way.

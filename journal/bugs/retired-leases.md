@@ -24,3 +24,5 @@ off. The operator states that it is off by deleting that file, with a restart of
 **Cost.** After the take-over from a machine that does not answer, revocations complete up to `max_stale_read_s` later. A take-over blocks each node's event loop for one synced write.
 
 **Tests.** `tests/cluster/test_retired_leases.py`.
+
+**A rebuilt node (check-11)** had no lease of its own, so it asked no peer. After a snapshot it now asks until all have answered. Limit: a restart before its first question forgets that.

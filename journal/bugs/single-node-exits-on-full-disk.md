@@ -13,3 +13,5 @@
 **Limits.** Another program that keeps writing can take that space. Nodes with peers keep no such file, since the others serve.
 
 **Test.** `tests/faults/test_full_disk.py`.
+
+**No ballast after a shrink or a full start (check-11).** `monitor_disk_space` now creates it: `test_single_node_restores_its_ballast_without_a_restart`.

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 from cryptography import x509
 
-from fedkin.cluster.network.tls import issue_certificate
+from fedkin.cluster.network.tls import ContextLoader, issue_certificate
 from fedkin.cluster.provision import ClusterDirectory, create_member
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
@@ -168,3 +168,18 @@ def test_node_keeps_its_certificate_if_the_files_are_no_renewal(tmp_path, source
         files._write_certificate(cluster.configs[0], ["added.invalid"])
         wait_until(lambda: "certificate_reloaded" in cluster.get_log_path(0).read_text(), "it is renewed")
         cluster.wait_until_ready()
+
+
+def test_expiry_is_that_of_the_served_certificate_while_the_key_does_not_match(tmp_path):
+    files = ClusterDirectory(tmp_path)
+    files.create([create_member("127.0.0.1", 7400)], tls=True)
+    (config,) = files.load_configs()
+    loader = ContextLoader(config, lambda _: load_certificate(config))
+    expected, key_path = loader.get_context(), Path(config.tls.key_file)
+    old_key = key_path.read_text()
+    files._write_certificate(config, [])
+    new_key = key_path.read_text()
+    key_path.write_text(old_key)
+    assert loader.get_context() == expected
+    key_path.write_text(new_key)
+    assert loader.get_context() != expected

@@ -31,8 +31,8 @@ class Takeover:
         if step == "converting":
             wait_until(lambda: not self.cluster.is_node_ready(0), "the old machine is superseded")
 
-    def begin_resize(self):
-        run_command("resize", "--directory", self.directory, *self.addresses, "--no-wait")
+    def begin_resize(self, *options):
+        run_command("resize", "--directory", self.directory, *self.addresses, "--no-wait", *options)
 
     def start_replacement(self, generation):
         return start_node(
@@ -92,7 +92,9 @@ def test_cancelled_replacement_keeps_the_last_copies_of_uploads(takeover, is_rep
     cluster.start_node(0)
     if is_repeated:
         cluster.wait_until_ready()
-        takeover.begin_resize()
+        arguments = ["resize", "--directory", takeover.directory, *takeover.addresses, "--no-wait"]
+        assert "uploads are lost" in run_command(*arguments, exit_code=1)
+        takeover.begin_resize("--accept-missing")
         data_path.rename(takeover.directory / "replacement-0-2/data")
         takeover.start_replacement(2)
         takeover.wait_until_finished()

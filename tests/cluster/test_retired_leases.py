@@ -33,6 +33,10 @@ def test_revocation_names_a_replaced_machine_that_has_not_confirmed_its_stop(tmp
             assert (response.status, response.json["stale_reads"]["node_indexes"]) == (202, [2])
             cluster.stop_node(0)
             cluster.start_node(0)
+        cluster.wipe_node(0)
+        cluster.start_node(0)
+        stale_reads = RawClient(cluster, cluster.admin_token).send("GET", "/v1/cluster/stale-reads")
+        assert stale_reads.json["node_indexes"] == [2]
 
 
 def test_restart_of_all_nodes_keeps_the_lease_until_its_files_are_deleted(tmp_path):

@@ -34,3 +34,9 @@ def test_single_node_without_a_free_block_starts_and_serves_reads(tmp_path):
             cluster.stop_node(0)
             disk.free_space()
             cluster.start_node(0)
+
+
+def test_single_node_restores_its_ballast_without_a_restart(tmp_path):
+    with LocalCluster(1, directory=tmp_path) as cluster:
+        (path := cluster.get_data_directory(0) / "ballast").unlink()
+        wait_until(path.exists, "the ballast exists")

@@ -42,7 +42,7 @@ _COUNT_INTERVAL_S = 5.0
     "--accept-missing",
     "accepts_missing",
     is_flag=True,
-    help="State that no disk with lost uploads will return. A shrink or a new layout makes their loss final.",
+    help="State that no disk with lost uploads will return. Most resizes make their loss final.",
 )
 def resize_cluster(
     addresses: tuple[str, ...],
@@ -142,7 +142,8 @@ def _begin_resize(
 
 def _can_read_old_disks(current: list[Member], members: list[Member]) -> bool:
     source, target = create_configuration(current), create_configuration(members)
-    return len(members) >= len(current) and source.has_same_layout(target)
+    generations = [member.first_generation for member in members[: len(current)]]
+    return generations == [member.first_generation for member in current] and source.has_same_layout(target)
 
 
 def _verify_load_balancer(files: ClusterDirectory, current: list[Member], members: list[Member]) -> None:

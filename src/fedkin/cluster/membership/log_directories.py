@@ -90,7 +90,14 @@ def _update_ballast(path: Path) -> None:
         if not can_allocate(path.parent, _BALLAST_BYTES):
             path.unlink()
             sync_directory(path.parent)  # ext4 reuses the blocks only after the commit.
-        elif not path.exists() and can_allocate(path.parent, 2 * _BALLAST_BYTES):
+        else:
+            create_ballast(path.parent)
+
+
+def create_ballast(data_path: Path) -> None:
+    with suppress(OSError):
+        path = data_path / _BALLAST_FILE_NAME
+        if not path.exists() and can_allocate(path.parent, 2 * _BALLAST_BYTES):
             with path.open("wb") as file:
                 os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)
 

@@ -191,6 +191,9 @@ class ContextLoader(Generic[ContextT]):
             if (contents := self._read_files()) != self._checked_contents:
                 rejection = _find_rejection(self._contents, contents, self._host)
                 if not rejection and contents != self._contents:
+                    ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(  # Verifies that the key matches.
+                        self._files.certificate_file, self._files.key_file, password=""
+                    )
                     context = self._create_context(self._files)
                     if contents != self._read_files():
                         return self._context

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from fedkin.cluster.membership.log_directories import create_ballast
 from fedkin.compiled.memory import BLOCK_BYTES
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.maintenance.ledger_tasks import CHECKPOINT_INTERVAL_S
@@ -12,6 +13,8 @@ async def monitor_disk_space(context: NodeContext) -> None:
     while True:
         context.fragments.min_batch_bytes = min(_list_upload_sizes(context), default=BLOCK_BYTES)
         await asyncio.to_thread(context.fragments.check_space)
+        if context.peers.node_count == 1 and context.is_serving and not is_short_of_space(context):
+            await asyncio.to_thread(create_ballast, context.config.data_path)  # As after a shrink.
         await asyncio.sleep(CHECKPOINT_INTERVAL_S)
 
 

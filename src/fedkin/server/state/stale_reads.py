@@ -51,6 +51,8 @@ class StaleReadTracker:
         self._change_position = 0
         """Of the last record that has ended an access. A node that has reported it needs no request."""
         self._retired_leases = RetiredLeases(context.config.data_path)
+        self._may_lack_leases = False
+        """A snapshot has no retired leases. True from its restore until all peers have sent theirs."""
         context.peers.register(WaitForPosition, self._handle_request)
         context.peers.register(MachineStop, self._handle_stop)
         self._detect_pause()
@@ -99,6 +101,7 @@ class StaleReadTracker:
         self._report_times_s = [time.monotonic()] * MAX_NODE_COUNT
         self._change_position = self._context.state.cluster.position
         self._retired_leases.handle_reset(self._context.state.cluster)
+        self._may_lack_leases |= hasattr(self._context, "ledger") and self._context.ledger.is_restoring
 
     async def notify_nodes(self) -> StaleReads:
         """Return the nodes behind a partition that can serve without the changes that this one has."""
@@ -116,12 +119,13 @@ class StaleReadTracker:
             if end_s > now_s and self._reported_positions[index] < self._change_position
         }
         # Another node may have heard of a replaced machine's stop.
-        informed_nodes = (
-            self._context.peers.get_serving_nodes() if self._retired_leases.list_end_times_s() else {}
-        )
+        asks_peers = self._may_lack_leases or self._retired_leases.list_end_times_s()
+        informed_nodes = self._context.peers.get_serving_nodes() if asks_peers else {}
         asked_nodes = list({*end_times_s, *informed_nodes})
         results = await asyncio.gather(*(self._has_applied(index, cluster.position) for index in asked_nodes))
         applied_nodes = set(itertools.compress(asked_nodes, results))
+        if len(applied_nodes | {self._context.config.node_index}) >= self._context.peers.node_count:
+            self._may_lack_leases = False
         leases = [(index, end_s) for index, end_s in end_times_s.items() if index not in applied_nodes]
         leases += self._retired_leases.list_end_times_s()
         indexes = sorted({index for index, _ in leases})
