@@ -14,7 +14,7 @@ Whole histories, 57 rounds, one seed, the last window. In percent, for release 0
 
 `total_error` is unchanged within about one standard error. The daily `error` and the bias of Favorita and Rossmann are worse by about three. The noise between seeds was not measured.
 
-In the own forecasts of 24 Favorita stores, most of the added bias came from weighing all weekdays alike. That change stays: without it,
+In the own forecasts of 24 Favorita stores, most of the added bias came from weighing all weekdays alike. That change stayed at first: without it,
 generated products that have moved to a few weekdays get as little as 0.56 times their demand, instead of 0.77.
 
 The share of weekly orders within the 50, 80 and 95% quantiles, after [the peak's fix](quantile-explodes-after-peak.md) and [the bound's](order-quantiles-escape-influence-bound.md)
@@ -29,3 +29,34 @@ The share of weekly orders within the 50, 80 and 95% quantiles, after [the peak'
 | M5, 3 stores | 47/79/96 | 51/81/96 |
 
 The discount's fix is in neither table, since backtests know the actual prices.
+
+## The two causes
+
+The difference from the forecaster of 0.5.0 in `error`, `total_error` and `bias`, in points. All runs use one aggregator, 12 rounds and seed 1.
+
+| | Favorita, 20 stores | Rossmann, 70 stores |
+|---|---|---|
+| The fixes above | +0.04, -0.03, +0.40 | +0.10, +0.08, +0.09 |
+| Without equal weights for weekdays | -0.01, -0.01, +0.20 | +0.09, +0.06, +0.05 |
+| Without the shrunk effects of the month | +0.02, +0.05, +0.29 | +0.01, +0.02, +0.03 |
+| Without the regression's new start | -0.02, +0.03, +0.26 | +0.10, +0.08, +0.09 |
+
+**The day of the month** caused Rossmann's loss. Its effect counted as far as the months agreed, and with one noisy product they often disagree by chance. Now only the part that exceeds three times a usual month's is removed
+(`test_weak_effect_of_the_day_of_the_month_is_kept_in_stores_of_one_noisy_product`).
+
+- Comparing the months without the effects of offers halved the loss. A lower threshold for their agreement then gained nothing.
+- The old rule for short histories beside the new one for long ones cost juice 0.3 to 0.4 points, probably since training examples and forecasts then differ in kind.
+- The new rule in weekly sales cost juice 0.2 points, so it applies only to daily ones. Without it, generated weekly stores order 1 to 4% more after a peak, apart from one with 4% less.
+
+**Equal weights for weekdays** now apply only to products whose weekdays differ by over a factor of 2.
+
+With these and [the later fixes](moved-product-keeps-old-weekdays.md), for seeds 1 and 2. The paired standard error is in parentheses. It omits what the stores share, which the last column shows.
+
+| | `error` | `total_error` | `bias` | `bias` of 0.5.0 | `error` of 0.5.0 |
+|---|---|---|---|---|---|
+| Rossmann, 70 stores | +0.005, +0.005 (0.003) | +0.006, +0.007 (0.005) | +0.01, +0.02 (0.006) | +1.06, +0.96 | 8.78, 8.73 |
+| Favorita, 20 stores | +0.04, +0.06 (0.05) | +0.09, +0.08 (0.06) | +0.20, +0.24 (0.07) | -0.58, -0.63 | 13.86, 14.02 |
+| Orange juice, 20 stores | +0.02, +0.02 (0.06) | -0.01, +0.04 (0.07) | +0.01, +0.02 (0.08) | +8.39, +4.11 | 50.26, 50.25 |
+| M5, 4 stores | +0.14, +0.19 (0.09) | +0.18, +0.23 (0.23) | +0.90, +0.99 (0.36) | -4.18, -3.29 | 71.61, 71.74 |
+
+Errors are within two standard errors. Forecasts for Favorita and M5 are still higher than 0.5.0's by about three, which in these samples is toward no bias. The whole chains with 57 rounds were not run again.

@@ -15,3 +15,11 @@ The gap lies in lines marked `out_of_stock`, which get their earlier demand whil
 
 **An opening store whose `--like` model a restore has lost** gets equal shares. The cluster's answer, a later version without a lineage, is the one after an erasure of the source, where the copy must go.
 The restored cluster does not know the copy, so a later erasure could not reach one that the agent kept. The agent's warning names `enroll --like`, and every line has `check`. This was read in the code, and not run.
+
+**Known issues that have a twin.** They keep their rows and expected failures until a second reader agrees.
+
+| Case | The store with the same input, and its right order |
+|---|---|
+| Two days of seven times the usual sales, directly before the order | A caterer now buys on those weekdays: 380 instead of 140. The agent orders 175 |
+| A peak in the coming weeks of the only earlier year | A yearly festival: three times the usual order |
+| Other stores' sixfold peak gives a first-year store 2.5 times | One client has forged the same tensors: the usual order |

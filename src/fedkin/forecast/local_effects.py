@@ -33,6 +33,8 @@ _ITERATION_COUNT = 3
 _BLOCK_DECAY = 0.85
 # Beyond this multiple of a usual block's, an effect of the day of the month comes from a single event.
 _MAX_BLOCK_RATIO = 3.0
+# That applies to blocks of about one month. A block of weekly sales already averages three.
+_MONTH_BLOCK_LENGTH = 28
 # The noise of one period is correlated between products, so more products than this add little evidence.
 _MAX_INDEPENDENT_PRODUCT_COUNT = 8
 
@@ -109,6 +111,8 @@ def fit_local_effects(
     excesses = moments[is_measured, -1, -1] / degrees_of_freedom[is_measured] - 1 / means[is_measured]
     prior_variance = max(_PRIOR_VARIANCE, float(np.median(excesses)) if len(excesses) else 0)
     effects = _solve_hierarchy(moments, degrees_of_freedom, prior_variance + 1 / means)
+    if block_length != _MONTH_BLOCK_LENGTH:
+        return effects
     # Offers and weekdays fall on other days in each month, so the months are compared without their effects.
     other_sums = np.vecdot(month_moments[..., : MONTH.start], effects.total[:, None, None, : MONTH.start])
     month_sums = np.tensordot(1 / (_PRIOR_VARIANCE + 1 / means), month_moments[..., -1] - other_sums, 1)
