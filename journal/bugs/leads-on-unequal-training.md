@@ -15,3 +15,4 @@ Restoring that would restore the bug, so the fleet belongs to the known issue of
 
 Six clients with 50 new rows sync a fifth as often as six with 400. On 160 random fleets of this kind, the squared error is 0.95 times that of 0.5.0 in the geometric mean. 8 fleets are over 20% worse, by up to 2.2 times, and 14 as much better.
 One client decides such a fleet's error. In both releases it can miss its group, which is several updates ahead, and blend with the nearer uploads of other rare clients.
+[One cause of that is fixed](late-client-averaged-with-late-strangers.md). On the first 48 of those fleets, the worst ratio fell from 2.2 to 1.5, and the geometric mean is 0.96.

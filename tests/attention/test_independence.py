@@ -39,6 +39,17 @@ def test_distant_clients_hardly_change_the_weights_of_a_group(seed):
 
 
 @seeds
+def test_unrelated_late_clients_do_not_keep_a_late_client_from_its_group(seed):
+    errors = []
+    for other_count in (0, 4, 8):
+        members = [*create_groups(1, 3, 400), Member(0, 50, 12), *create_groups(other_count, 1, 50, 1, 11)]
+        fleet = MemberFleet(members, seed, 200, learning_rate=0.05, has_new_rows=True)
+        fleet.run_passes(16)
+        errors.append(fleet.compute_errors()[3])
+    assert max(errors) < 1.3 * errors[0]
+
+
+@seeds
 @pytest.mark.parametrize("rate_factor", [0, 0.01, 0.1])
 def test_clients_that_hardly_train_stay_in_their_group(seed, rate_factor):
     group_count, size, idle_share, has_new_rows = draw_values(seed, [3, 6], [3, 5, 8], [0, 0.5, 0.8], [0, 1])
@@ -120,7 +131,10 @@ def test_frozen_uploads_of_converged_peers_keep_their_weight(seed):
     assert fleet.compute_errors()[0] < 1.1 * error < fleet.compute_errors(is_local=True)[0]
 
 
-@pytest.mark.parametrize("seed", [*range(30), 31, 42, 44])
+WEAK_PEERS = pytest.mark.xfail(strict=True, reason="their cosine is that of partly alike clients")
+
+
+@pytest.mark.parametrize("seed", [*range(30), 31, 42, 44, pytest.param(53, marks=WEAK_PEERS)])
 def test_isolation_ends_within_a_few_syncs_of_the_arrival_of_peers(seed):
     distinct_count, peer_count, row_count = draw_values(seed, [6, 10, 24], [1, 2, 3], [150, 200])
     members = create_groups(distinct_count, 1, row_count) + create_groups(1, peer_count, row_count, 0, 30)

@@ -49,3 +49,29 @@ def test_crafted_first_upload_gives_no_large_weight():
     fleet.run_passes(1)
     fleet.driver.sync(20, 0.06 * fleet.coefficients[0])
     assert fleet.run_passes(20)[-5:, :20, 20].mean() < 2 / 21
+
+
+@expect_failure("the first uploads of clients with 10 rows agree too little to show a size")
+def test_few_large_clients_get_most_of_the_weight_of_many_small_ones():
+    """They have 95% of the rows."""
+    members = [Member(0, 2000)] * 2 + [Member(0, 10)] * 20
+    weights = [
+        MemberFleet(members, seed, learning_rate=0.05).run_passes(30)[-5:, 2:, :2] for seed in range(4)
+    ]
+    assert np.sum(weights, axis=-1).mean() > 0.5
+
+
+@expect_failure("noise points to other groups by chance in 10 dimensions")
+def test_small_models_give_other_groups_no_weight():
+    fleets = [MemberFleet([Member(index % 4, 20) for index in range(16)], seed, 10, 0.5) for seed in range(4)]
+    assert np.mean([each.sum_unlike_weights(each.run_passes(40))[-20:] for each in fleets]) < 0.005
+
+
+@expect_failure("their updates agree only a little more within than between them")
+def test_weakly_different_groups_separate():
+    shares = []
+    for seed in range(4):
+        fleet = MemberFleet([Member(index % 2, 200) for index in range(12)], seed, noise_deviation=0.5)
+        fleet.coefficients = fleet.coefficients[:2].sum(axis=0) / 2**0.5 + 0.12 * fleet.coefficients
+        shares.append(fleet.sum_unlike_weights(fleet.run_passes(40))[-10:].mean())
+    assert np.mean(shares) < 0.05

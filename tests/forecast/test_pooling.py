@@ -281,7 +281,7 @@ def test_new_stores_learn_from_mature_stores_of_their_type():
     mature_shares, type_shares, error_ratios = np.array(list(map(measure_new_stores, range(6)))).T
     assert mature_shares.min() > 0.4
     assert type_shares.mean() > 0.7 and type_shares.min() > 0.6
-    assert error_ratios.mean() < 0.82 and error_ratios.max() < 0.88
+    assert error_ratios.mean() < 0.8 and error_ratios.max() < 0.88
 
 
 def test_new_stores_learn_from_mature_stores_in_a_0_2_0_federation():

@@ -88,12 +88,14 @@ def estimate_noise(
         max_own_noise = np.float64(previous["noise"]) * (constants.noise_relaxation if is_renewed else 1.0)
 
     # The converged clients that a late one heads for have less noise than its peers, and are no copies.
-    distant_noise = find_positive_median(grouped_noises[2])
-    if 0 < distant_noise < level:
-        min_alignment = constants.min_peer_cosine * math.sqrt(update_energy)
-        for index, distance in enumerate(distances):
-            if distance > max_distance and alignments[index] > min_alignment:
-                noises[index] *= level / distant_noise
+    min_distance = min(max_distance, constants.min_ahead_ratio * update_energy)
+    is_ahead = (distances > min_distance) & (
+        alignments > constants.min_peer_cosine * math.sqrt(update_energy)
+    )
+    ahead_noise = find_positive_median(noises * is_ahead)
+    if 0 < ahead_noise < level:
+        for position in np.flatnonzero(is_ahead):
+            noises[position] *= level / ahead_noise
     peer_rate = find_positive_median(grouped_rates[group])
     is_near_copy = distances[nearest] < constants.max_copy_ratio * min(previous["noise"], update_energy)
     was_neighbor = get_link_weight(previous, clients[nearest]) > 0
