@@ -10,6 +10,10 @@
 | | 3b0d0a70 | 730, 715, 722 | 9.54, 9.79, 8.74 | 1,594, 1,574, 1,435 |
 | The same, on a new cluster and another machine | 2143b62f | 922, 951, 715, 854 | 10.01, 8.85, 9.38, 8.54 | 1,500, 1,769, 3,686, 2,636 |
 | | 26dc2e3e | 946, 920, 934, 918 | 8.54, 9.10, 8.98, 9.19 | 1,724, 1,768, 1,480, 1,518 |
+| 11,000 parameters, a third machine | 2143b62f | 2,409, 3,073, 2,732 | 4.23, 3.34, 3.58 | 632, 389, 433 |
+| | e40b9ada | 2,989, 3,003, 2,951 | 3.46, 3.41, 3.51 | 376, 393, 367 |
+| 200,000 parameters, after those | 2143b62f | 663, 715, 1,067 | 11.57, 9.43, 9.21 | 1,814, 1,639, 1,809 |
+| | e40b9ada | 1,032, 769, 950 | 9.69, 9.01, 9.04 | 1,625, 1,579, 1,648 |
 
 CPU per sync is unchanged. In the first comparison, where the large models followed the small ones on one cluster, their throughput fell by 17%. The second, with the large models alone, did not repeat that, and 0.5.0 itself varied as much.
-So a cost after earlier load is not excluded. Neither comparison has an archive, whose [checks](verified-backups.md) have their own cost.
+The third had the order of the first, and did not repeat it either: the throughput of large models varies by a third between runs of one commit. No comparison has an archive, whose [checks](verified-backups.md) have their own cost.

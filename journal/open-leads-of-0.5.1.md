@@ -3,8 +3,8 @@
 Independent testers (models) reported these suspicions without a script, so
 none is a known issue yet. *Seen* means that a tester observed it, usually
 once. *Read* means that it follows from reading the code and was not run.
-The testers worked at commits up to 3b0d0a70. Later repairs may have removed
-some of the leads, and none was checked again. Paths are under `src/fedkin/`.
+Later repairs may have removed some of the leads, and none was checked again.
+Paths are under `src/fedkin/`.
 
 ## Cluster and upgrade
 
@@ -28,11 +28,6 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 | A paused former owner's late manifest with the same number could displace the one that an erasure has rewritten (`erase_clients`) | Read |
 | After the last node's upgrade, an idle federation shows the age of its last manifest as lag until its first rewrite | Read |
 | A model that a pending request built during a suspension, after the backup was read, answers 410 instead of 404 after the restore | Seen |
-
-## Access and HTTP
-
-| Lead | Evidence |
-|---|---|
 
 ## Client library
 
@@ -59,5 +54,8 @@ some of the leads, and none was checked again. Paths are under `src/fedkin/`.
 
 | Test | What it would miss |
 |---|---|
-| `test_any_request_is_reached` | Too many refusals because nodes are down |
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
+| `tests/cluster/test_disk_pairs.py` | A node that refuses every pair, also the valid ones |
+| `select_statements` in `faults/statements.py` | Some needless demands for a statement |
+| The lost slices in `tests/faults/test_slow_recovery.py` | The livelock of 0.5.0, on which they pass |
+| Every test of weights on a node | A dependence on the sketch's seed, since `tests/conftest.py` sets the public one |
