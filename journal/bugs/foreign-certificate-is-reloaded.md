@@ -16,4 +16,4 @@ unreadable for the child of a process with capabilities, and the data directory 
 
 **Test.** `test_node_keeps_its_certificate_if_the_files_are_no_renewal`.
 
-**Regression (check-11).** The expiry metric followed a certificate whose key did not match. `ContextLoader` now loads the pair first: `test_expiry_is_that_of_the_served_certificate_while_the_key_does_not_match`.
+**Regression (found by an independent tester, a model, of this fix).** The expiry metric followed a certificate whose key did not match. `ContextLoader` now loads the pair first: `test_expiry_is_that_of_the_served_certificate_while_the_key_does_not_match`.

@@ -15,4 +15,4 @@ stops the cluster: the bytes are gone all the same, and then so is the quorum. T
 
 **Test.** `test_resize_that_would_make_a_loss_final_is_refused_until_the_disk_returns`.
 
-**Replacements (check-11)** erase the earlier disk too, and are now refused in the same way.
+**Replacements (found by an independent tester, a model, of this fix)** erase the earlier disk too, and are now refused in the same way.

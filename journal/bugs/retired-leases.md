@@ -25,4 +25,4 @@ off. The operator states that it is off by deleting that file, with a restart of
 
 **Tests.** `tests/cluster/test_retired_leases.py`.
 
-**A rebuilt node (check-11)** had no lease of its own, so it asked no peer. After a snapshot it now asks until all have answered. Limit: a restart before its first question forgets that.
+**A rebuilt node (found by an independent tester, a model, of this fix)** had no lease of its own, so it asked no peer. After a snapshot it now asks until all have answered. Limit: a restart before its first question forgets that.

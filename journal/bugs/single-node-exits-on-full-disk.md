@@ -14,4 +14,4 @@
 
 **Test.** `tests/faults/test_full_disk.py`.
 
-**No ballast after a shrink or a full start (check-11).** `monitor_disk_space` now creates it: `test_single_node_restores_its_ballast_without_a_restart`.
+**No ballast after a shrink or a full start (found by an independent tester, a model, of this fix).** `monitor_disk_space` now creates it: `test_single_node_restores_its_ballast_without_a_restart`.
