@@ -23,7 +23,6 @@ Paths are under `src/fedkin/`.
 | `restore --accept-missing` lasts for the whole backfill, so 15 s of errors on any later segment omit it for good | Read |
 | `Restorer._import_clients` starts a new import if the manifest has changed, which probably drops that statement | Read |
 | After one required omission, `has_all_rows` stays false, so each later `resume` keeps a full copy of the backup | Read |
-| `--skip-erasure` for a test copy's rotation also skips that client's real erasure | Seen |
 | A foreign file in a deleted backup's directory keeps its `KEPT` line | Read |
 | A paused former owner's late manifest with the same number could displace the one that an erasure has rewritten (`erase_clients`) | Read |
 | After the last node's upgrade, an idle federation shows the age of its last manifest as lag until its first rewrite | Read |

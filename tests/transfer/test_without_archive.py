@@ -18,6 +18,7 @@ from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, PermissionDeniedError
 from fedkin.protocol.transfer import PhaseStatus
 from fedkin.testing import LocalCluster
+from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.transfer.backups import create_history, sync_client
 from tests.transfer.commands import (
     get_client_states,
@@ -485,3 +486,15 @@ def test_rollback_of_only_uploads_is_reported_after_the_rounds_have_caught_up(tm
         assert "'chain' is older than the state" in get_status(cluster, exit_code=5)
         resume_federation(cluster, "chain", "--trust-credentials")
         get_status(cluster)
+
+
+@mark_known_issue("--skip-erasure declines every saved change of its client")
+def test_declining_the_rotation_in_a_test_copy_keeps_the_real_erasure(first, second, name, path, tmp_path):
+    real_option = "--admin-file", shutil.copy(first.admin_path, tmp_path / "real.toml")
+    run_command(first, "client", "erase", name, "a", "--confirm", "a", *real_option)
+    with AdminClient.from_file(shutil.copy(second.admin_path, tmp_path / "test.toml")) as test:
+        transfer.restore_federation(test, path)
+        test.rotate_client(name, "a")
+    run_command(first, "federation", "restore", path, "--replace", *real_option)
+    resume_federation(first, name, "--trust-credentials", *real_option, "--skip-erasure", "a")
+    check_behavior(not get_client_states(first, name)["a"][1], "the erased upload is served again")
