@@ -41,11 +41,19 @@ Paths are under `src/fedkin/`.
 | The sales reader takes a discount's name or a serial number on a second equal item for a second payment, and asks | Seen |
 | The catalog could tell a dated title from a product that has never sold | Seen |
 
+## Weights
+
+| Lead | Evidence |
+|---|---|
+| A backup that the command of 0.5.0 writes lacks the sketch's seed, so its profiles are invalid after a restore | Seen |
+| One outlier channel in a wide added layer passes the check of running statistics | Seen |
+
 ## Store agent
 
 | Lead | Evidence |
 |---|---|
 | For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0, [at a lower pinball loss](bugs/quantiles-repeat-past-bias.md) | Seen |
+| On a public bakery's sales, last week's sales beat the agent over 12 weeks (22.9 against 25.9). That gap is not explained | Seen |
 | A prepended full export with the date span of an older one loses to it. 0.5.0 does the same | Seen |
 | Credentials for a new federation of the same name in another cluster make every cycle exit with 1 (`open_state`) | Seen |
 

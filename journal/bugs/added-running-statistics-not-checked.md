@@ -14,3 +14,5 @@
 After a further extension with far larger statistics, the others leave out its first clients until those are the majority.
 
 **Test.** `tests/attention/test_added_statistics.py`.
+
+**A regression,** found by an independent tester (a model) of this fix. A client of the first shape lost its upgraded peers for statistics that its model lacks: RMSE 0.60 against 0.31. Such a client now ignores them. The test had asserted that exclusion, and now asserts the opposite for the first shape.

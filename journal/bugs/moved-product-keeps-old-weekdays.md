@@ -15,3 +15,5 @@
 **Cost.** Such a product loses its earlier seasons and price effects. Before the third run, the zeros are still stock-outs, which have the same sales.
 
 **Tests.** `test_product_that_has_moved_to_one_weekday_is_forecast_on_that_weekday`, and the generated stores of `create_recent_weekday_restriction` and `create_weekday_launch`.
+
+**Regressions,** found by an independent tester (a model) of this fix. Any weekly gap restarted the history: a product that dropped one weekday lost its promotions' lift (324 for 480), and three weeks of short deliveries lowered the order for two more (100 for 140). The history now restarts only for a gap of four days or more, and only until a week has none (`test_order_recovers_after_weeks_with_stock_outs_on_the_same_weekdays`). Longer gaps that end still lower the order, and that case is an expected failure.

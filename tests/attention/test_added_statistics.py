@@ -61,9 +61,10 @@ def test_outlier_in_running_statistics_of_an_extension_is_no_neighbor(added, cha
     fleet = ExtendedFleet(FIRST | added)
     for client in range(5):
         fleet.sync(client, changes=changes if client == 0 else None)
-    assert fleet.sync(5, shape_index) == {1, 2, 3, 4}
+    expected = {1, 2, 3, 4} if shape_index else {0, 1, 2, 3, 4}  # The first shape lacks those statistics.
+    assert fleet.sync(5, shape_index) == expected
     fleet.attention.set_profile(0, fleet.attention.select_neighbors(0, None).profile, 1)
-    assert fleet.sync(5, shape_index) == {1, 2, 3, 4}
+    assert fleet.sync(5, shape_index) == expected
     fleet.sync(0)
     assert 0 in fleet.sync(5, shape_index)
 

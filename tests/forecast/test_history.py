@@ -145,3 +145,11 @@ def test_total_wape_and_bias_net_errors_within_a_product_and_backtest():
     units = [np.float32([[2, 2], [2, np.nan]]), np.float32([[3, 1]])]
     assert compute_total_wape(forecasts, units) == (0 + 1 + 2 + 3) / 10
     assert compute_bias(np.vstack(forecasts) + 1, np.vstack(units)) == 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median weekday has the discount")
+def test_plan_that_ends_a_discount_of_four_weekdays_raises_no_other_price():
+    rows = [(day, 0, 1, 1.5 if day % 7 < 4 else 2.5, 0) for day in range(28)]
+    plan = [(day, 0, np.nan, 2.5, 0) for day in range(28, 32)]
+    history = create_history([*rows, *plan]).fill_regular_prices(horizon=7)
+    assert history.prices[28:35, 0] == pytest.approx([2.5] * 7)

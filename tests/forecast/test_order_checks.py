@@ -105,3 +105,9 @@ def test_noise_of_shared_seasons_hardly_raises_the_error_of_three_weekly_stores(
         return np.abs(np.array(forecasts) - 100).mean()
 
     assert compute_error(blend_tables(histories)) < max_ratio * compute_error(exact_model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history starts with the first sale")
+def test_product_that_is_planned_before_the_stores_first_sale_stays_in_the_order(load_store):
+    rows = [(add_days(-2), code, "", 2.5) for code in "abc"] + [(add_days(-1), code, 1, 2.5) for code in "ab"]
+    assert "c" in get_orders(load_store(rows, "date,product,units,price"))

@@ -48,10 +48,10 @@ def remove_outliers(rows: Profiles, profile: Profile, candidates: Candidates) ->
 @compile_kernel
 def _compare_added_levels(levels: NDArray[np.uint8], own_level: int) -> NDArray[np.bool_]:
     """Return whether each of `levels` is usual. The level 0 is that of an upload without added statistics."""
-    known = np.append(levels, own_level).astype(np.float64)
-    usual = max(find_positive_median(known), own_level) if known.any() else 0.0
-    if own_level:
-        usual = min(usual, own_level + _MAX_USUAL_OCTAVES * LEVELS_PER_OCTAVE)
+    if not own_level:  # Its model gets none of them.
+        return np.ones(len(levels), np.bool_)
+    usual = max(find_positive_median(np.append(levels, own_level).astype(np.float64)), own_level)
+    usual = min(usual, own_level + _MAX_USUAL_OCTAVES * LEVELS_PER_OCTAVE)
     return levels <= usual + LEVELS_PER_OCTAVE * math.log2(MAX_VARIANCE_RATIO) / 2
 
 

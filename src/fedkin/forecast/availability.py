@@ -16,6 +16,8 @@ MAX_STATED_OUT_OF_STOCK_DAYS = 182
 """The same if the export states that it is out of stock."""
 
 _HALF_LIVES = {1: 56, 7: 26}
+_MIN_NEW_SCHEDULE_GAP_DAYS = 4
+"""With shorter gaps most days are as before, so the earlier sales still tell the level and the lifts."""
 # The shape of the negative binomial whose probability of 0 is the prior for a product's share of zeros.
 _PRIOR_SHAPE = 4.0
 _PRIOR_LOG_ODDS = -6.0
@@ -61,7 +63,8 @@ class ZeroRuns:
             is_weekly = is_same[0] & is_same[1]
             # It is a new one if the first of these runs was improbable.
             is_new = is_weekly & ~is_same[2] & (self._surprisals[rows[1]] >= MIN_SURPRISAL)
-            starts[is_new], expiries[is_weekly] = rows[1] - lengths[is_new], period + 14
+            is_new &= lengths >= _MIN_NEW_SCHEDULE_GAP_DAYS
+            starts[is_new], expiries[is_weekly] = rows[1] - lengths[is_new], period + 7
             starts[expiries < period] = 0
             self.schedule_starts[period + 1] = starts
             surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0) & ~is_weekly)
