@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from fedkin.client.admin.api import ChangePendingError
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.cluster.test_membership_rules import ReplacementModel
@@ -80,7 +81,8 @@ def test_diverged_node_gives_no_other_answer_than_its_peers(tmp_path):
     with LocalCluster(3, node_command=command, node_settings={"max_stale_read_s": 1}) as cluster:
         cluster.create_federation("f", create_parameters(size=10))
         sync_model(client := RawClient.enroll(cluster, "f", "a"), 1)
-        cluster.admin.erase_client("f", "a", confirm="a")
+        with contextlib.suppress(ChangePendingError):  # It is in effect, whether or not it is archived.
+            cluster.admin.erase_client("f", "a", confirm="a")
         admin = RawClient(cluster, cluster.admin_token, client.prefix)
         expected, response = (admin.select_node(index).send("GET") for index in (0, 2))
         assert expected.status == 200

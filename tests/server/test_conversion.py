@@ -101,8 +101,10 @@ class Cluster:
         node.task = asyncio.gather(node.catch_up.run(), node.conversion.remove_retired_layouts())
 
     async def stop_nodes(self, indexes):
-        for node in [self.nodes.pop(index) for index in list(indexes)]:
+        stopped = [self.nodes.pop(index) for index in list(indexes)]
+        for node in stopped:  # All at once, since one that still runs would call a removed node.
             node.task.cancel()
+        for node in stopped:
             with contextlib.suppress(asyncio.CancelledError):
                 await node.task
             node.store.close()
