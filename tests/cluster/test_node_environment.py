@@ -153,6 +153,16 @@ def test_enrollment_works_with_the_system_calls_of_windows(tmp_path):
             assert client.get_model().version == 0
 
 
+def test_exit_with_a_locked_data_directory_prints_no_traceback(tmp_path):
+    script = (
+        "import pathlib, sys; from fedkin.cluster import config\n"
+        "from fedkin.cluster.etcd import member_state\n"
+        "member_state.lock_data_directory(config.load_config(pathlib.Path(sys.argv[1])))"
+    )
+    result = run_python(script, create_config_file(tmp_path))
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 def test_worker_count_is_accepted_only_in_a_file_of_format_version_1(tmp_path):
     with closing(LocalCluster(1, directory=tmp_path)):
         path = tmp_path / "node-0" / "node.toml"

@@ -89,6 +89,19 @@ def test_write_after_the_deletion_of_the_open_segment_survives_a_restart(tmp_pat
         assert read_all(store) == {1: create_fragment(1)}
 
 
+def test_deletion_of_a_segment_during_its_first_write_does_not_stop_the_store(tmp_path, monkeypatch):
+    def delete_segment(descriptor):
+        monkeypatch.undo()
+        next(tmp_path.glob("*.segment")).unlink()
+
+    with closing(open_store(tmp_path)) as store:
+        monkeypatch.setattr(os, "fdatasync", delete_segment)
+        write_fragments(store, [0])
+        write_fragments(store, [1])
+    with closing(open_store(tmp_path)) as store:
+        assert read_all(store) == {0: create_fragment(0), 1: create_fragment(1)}
+
+
 @pytest.mark.parametrize("size_bytes", [None, 8192])
 def test_deleted_or_truncated_segment_is_found_without_a_scrub(tmp_path, size_bytes):
     with closing(open_store(tmp_path)) as store:

@@ -60,7 +60,7 @@ class FileLock:
             os.close(descriptor)
 
     def __del__(self) -> None:
-        if self._descriptor is not None:
+        if self._descriptor is not None and not sys.is_finalizing():  # `close` imports a module.
             self.close()
 
 

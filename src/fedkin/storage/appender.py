@@ -74,7 +74,7 @@ class SegmentAppender:
     def is_segment_open(self, number: int) -> bool:
         return self._segment is not None and self._segment.number == number
 
-    def append_batch(self, batch: RecordBatch) -> tuple[Segment, int, Entries]:
+    def append_batch(self, batch: RecordBatch, is_retry: bool = False) -> tuple[Segment, int, Entries]:
         """Write and sync `batch`. Return its segment, that one's new size, and its entries."""
         if self._size >= self._segment_bytes:
             self.seal_segment()
@@ -88,11 +88,10 @@ class SegmentAppender:
             self.synced_at = time.monotonic()
         if not self._is_linked(segment):
             # The file is gone, so a restart would not find these records.
-            was_used = bool(self._entries)
             self.seal_segment()
-            if not was_used:
-                raise FileNotFoundError(errno.ENOENT, "a new segment was deleted", str(segment.path))
-            return self.append_batch(batch)
+            if is_retry:
+                raise FileNotFoundError(errno.ENOENT, "two segments in a row were deleted", str(segment.path))
+            return self.append_batch(batch, is_retry=True)
         self._space.added_bytes += size_bytes
         self._size += size_bytes
         self._entries.append(entries)
