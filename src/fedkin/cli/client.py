@@ -222,7 +222,8 @@ def _select_valid_clients(admin: AdminClient, federation: str, client_ids: list[
 def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, ...]) -> None:
     """Invalidate tokens on every node, and stop blending the clients' uploads into new models.
 
-    Exits with 0 only once every revocation is archived, and no node accepts the tokens for stale reads.
+    Exits with 0 only once every revocation is archived, or without an archive saved beside the admin file,
+    and no node accepts the tokens for stale reads.
     """
     revoked_ids, errors = [], []
     for client_id in client_ids:

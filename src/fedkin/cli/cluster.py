@@ -115,9 +115,9 @@ def initialize_cluster(
     """Write the configuration, certificates and secrets of a new cluster.
 
     Give one address per node, an odd number of them. A node uses PORT (default 7400) for clients, and the
-    next three ports for its peers. With a ZONE for every node, the cluster tolerates the loss of any zone, so
-    each zone must be a minority of the nodes. One of --archive and --no-archive is required, unless
-    --replaces supplies it.
+    next three ports for its peers, and for a resize PORT + 202 and PORT + 203. With a ZONE for every node,
+    the cluster tolerates the loss of any zone, so each zone must be a minority of the nodes. One of --archive
+    and --no-archive is required, unless --replaces supplies it.
     """
     if has_no_archive and archive_url is not None:
         raise click.UsageError("--archive and --no-archive exclude each other")

@@ -23,11 +23,11 @@ _MAX_USAGE_ROW_COUNT = 10
 def show_status(admin: AdminClient, as_json: bool) -> None:
     """Show each node's state, and how many more nodes can be lost.
 
-    Exits with 0 only if every node is ready, so that it is safe to take one down. Exits with 1 without a
-    quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while a move
-    or restore is unfinished or a federation is rolled back or taken over, with 6 while a purge fails, and
-    with 7 while the archive is unusable or its backup is over 60 s behind. A restored federation that only
-    waits for `resume` is listed, and does not change the exit status.
+    Exits with 0 only if every node is ready, so that one of three or more can be taken down. Exits with 1
+    without a quorum, with 3 while a node is not ready, with 4 while uploads are unrecoverable, with 5 while
+    a move or restore is unfinished or a federation is rolled back or taken over, with 6 while a purge fails,
+    and with 7 while the archive is unusable or its backup is over 60 s behind. A restored federation that
+    only waits for `resume` is listed, and does not change the exit status.
     """
     status = admin.get_cluster_status()
     if as_json:
