@@ -1,8 +1,11 @@
 """Restores the contents of containers, tensors and objects in place."""
 
 import math
-from collections import deque
+import operator
+from collections import OrderedDict, deque
 from collections.abc import Callable, Collection
+from itertools import takewhile
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -41,33 +44,40 @@ class Snapshot:
             self._reserve_bytes(value.nbytes)
             self._contents.append((value, value.copy()))
         elif isinstance(value, dict):
-            self._contents.append((value, content := dict(value)))
+            self._contents.append((value, content := dict(_get_dict_type(value).items(value))))
             members = content.values()
         elif isinstance(value, list | deque | set):
             self._contents.append((value, members := list(value)))
         elif isinstance(value, tuple):
             members = value
-        elif not callable(value) and hasattr(value, "__dict__") and includes_object(value):
-            members = [vars(value)]
+        elif not isinstance(value, torch.nn.Module | type | ModuleType) and includes_object(value):
+            if slots := _get_slots(value):
+                self._contents.append((value, slots))
+            members = [getattr(value, "__dict__", None), *slots.values()]
         self._reserve_bytes(_MEMBER_SIZE_BYTES * len(members))
         for member in members:
             self.add_value(member, includes_object)
 
     def restore_values(self) -> None:
+        """Uses the methods of the built-in types: a subclass may forbid them, and `Counter.update` adds."""
         for target, content in self._contents:
             if isinstance(target, torch.Tensor):
                 _restore_tensor(target, content)
             elif isinstance(target, np.ndarray):
                 target[...] = content
             elif isinstance(target, dict):
-                for key in [key for key in target if key not in content]:
-                    del target[key]
-                target.update(content)
+                _restore_dict(target, content)
             elif isinstance(target, list):
-                target[:] = content
+                list.__setitem__(target, slice(None), content)
+            elif isinstance(target, set):
+                set.clear(target)
+                set.update(target, content)
+            elif isinstance(target, deque):
+                deque.clear(target)
+                deque.extend(target, content)
             else:
-                target.clear()
-                (target.update if isinstance(target, set) else target.extend)(content)
+                for name, member in content.items():
+                    object.__setattr__(target, name, member)
 
     def _reserve_bytes(self, size_bytes: int) -> None:
         self._remaining_bytes -= size_bytes
@@ -83,11 +93,34 @@ def has_equal_bits(tensor: torch.Tensor, other: torch.Tensor) -> bool:
     )
 
 
+def _get_dict_type(value: dict[Any, Any]) -> Any:
+    """An `OrderedDict` has its own list of keys, which the methods of `dict` do not update."""
+    return OrderedDict if isinstance(value, OrderedDict) else dict
+
+
+def _get_slots(value: object) -> dict[str, Any]:
+    state = object.__getstate__(value) if hasattr(type(value), "__slots__") else None
+    return state[1] if isinstance(state, tuple) else {}
+
+
+def _restore_dict(target: dict[Any, Any], content: dict[Any, Any]) -> None:
+    dict_type = _get_dict_type(target)
+    # Removing only the keys from the first difference on keeps the others visible to other threads.
+    keys = list(dict_type.keys(target))
+    equal_count = sum(takewhile(bool, map(operator.is_, keys, content)))
+    for key in keys[equal_count:]:
+        dict_type.__delitem__(target, key)
+    for key, member in content.items():
+        dict_type.__setitem__(target, key, member)
+
+
 def _restore_tensor(tensor: torch.Tensor, values: torch.Tensor) -> None:
-    """Keep the storage if possible, since other tensors may share it."""
+    """Keep the storage if possible, since other tensors may share it. An unchanged one may be read-only."""
     is_dense = is_readable(tensor) and (tensor.shape, tensor.dtype) == (values.shape, values.dtype)
+    if tensor.is_meta or (is_dense and has_equal_bits(tensor, values.to(tensor.device))):
+        return
     if is_dense and 0 not in tensor.stride():
         with torch.inference_mode(tensor.is_inference()):
             tensor.data.copy_(values)
-    elif not (tensor.is_meta or (is_dense and has_equal_bits(tensor, values))):
+    else:
         tensor.data = values.clone()

@@ -1,0 +1,15 @@
+# `fit` set the learning rate to 0 at a milestone of `MultiStepLR`
+
+**Found by** an independent tester (a model) of the clients. It was a regression of the fix that resets optimizers and layers after validation.
+
+**Symptom.** With `MultiStepLR(optimizer, [5], 0.5)` the rate went from 0.02 to 0, without an error. After nine calls, `milestones` was `Counter({5: 2070392832})`.
+The same code raised for a layer that keeps a Transformers `ModelOutput`, crashed on a tensor in a read-only memory map, and left callable and slotted helper objects advanced.
+
+**Cause.** `Snapshot` restored every container through the object's own methods, whether or not it had changed. `Counter.update` adds, and other subclasses forbid it.
+The earlier tests used one scheduler, `LambdaLR`.
+
+**Fix.** It reads and writes with the methods of the built-in type, restores the order of keys, and writes no tensor whose bits are unchanged. It excludes modules and classes instead of everything callable, and includes slots.
+
+**Cost.** One comparison of each copied tensor for each validation pass. Not measured.
+
+**Test.** `tests/client/test_torch_fit_containers.py`, of which 11 cases fail without the fix.

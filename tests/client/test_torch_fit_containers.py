@@ -1,0 +1,106 @@
+"""`fit` restores each kind of container and scheduler, and writes nothing that validation has not changed."""
+
+import collections
+import dataclasses
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from tests.client.test_torch_fit_isolation import create_linear, create_program  # noqa: F401
+from tests.client.torch_modules import nn
+
+# isort: split
+from torch.fx.immutable_collections import immutable_dict, immutable_list
+from torch.optim import lr_scheduler
+
+SCHEDULERS = {
+    "multi_step": lambda optimizer: lr_scheduler.MultiStepLR(optimizer, [2, 4], 0.5),
+    "step": lambda optimizer: lr_scheduler.StepLR(optimizer, 2, 0.5),
+    "restarts": lambda optimizer: lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 3, 2),
+    "cyclic": lambda optimizer: lr_scheduler.CyclicLR(optimizer, 0.001, 0.02, 3, mode="triangular2"),
+    "one_cycle": lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 0.02, total_steps=1000),
+    "sequential": lambda optimizer: lr_scheduler.SequentialLR(
+        optimizer, [lr_scheduler.LinearLR(optimizer), lr_scheduler.MultiStepLR(optimizer, [1, 3])], [2]
+    ),
+    "chained": lambda optimizer: lr_scheduler.ChainedScheduler(
+        [lr_scheduler.ExponentialLR(optimizer, 0.9), lr_scheduler.MultiStepLR(optimizer, [2])]
+    ),
+}
+READ_ONLY_SCRIPT = """
+import sys, numpy, torch
+from fedkin.client.pytorch.snapshots import Snapshot
+snapshot = Snapshot(())
+snapshot.add_value([torch.from_numpy(numpy.load(sys.argv[1], mmap_mode="r"))], lambda _: False)
+snapshot.restore_values()
+"""
+
+
+class CallableProgress:
+    step_count = 0
+
+    def __call__(self):
+        return self.step_count
+
+
+@dataclasses.dataclass(slots=True)
+class SlottedProgress:
+    step_count: int = 0
+
+
+def advance_attribute(progress, is_training):
+    progress.step_count += is_training
+    return progress.step_count
+
+
+def advance_counter(counter, is_training):
+    counter["steps"] += is_training
+    return counter["steps"]
+
+
+def rotate_keys(ordered, is_training):
+    if is_training:
+        ordered.move_to_end(next(iter(ordered)))
+    return next(iter(ordered))
+
+
+STATES = {
+    "counter": (lambda: collections.Counter(steps=1), advance_counter),
+    "order": (lambda: collections.OrderedDict.fromkeys(range(1009)), rotate_keys),
+    "immutable": (lambda: (immutable_dict(a=1), immutable_list([1])), lambda *_: 0),
+    "callable": (CallableProgress, advance_attribute),
+    "slots": (SlottedProgress, advance_attribute),
+}
+
+
+class StatefulLayer(nn.Module):
+    def __init__(self, create_state, advance_state):
+        super().__init__()
+        self.trained, self.state, self.advance_state = create_linear(), create_state(), advance_state
+
+    def forward(self, inputs):
+        return self.trained(inputs) * (1 + 1 / (1 + self.advance_state(self.state, self.training)))
+
+
+@pytest.mark.parametrize("schedules_each_step", [False, True])
+@pytest.mark.parametrize("name", SCHEDULERS)
+def test_scheduler_gives_the_uploads_of_sync(create_program, name, schedules_each_step):  # noqa: F811
+    program, expected = (create_program(schedules_each_step=schedules_each_step) for _ in range(2))
+    for each in (program, expected):
+        each.scheduler = SCHEDULERS[name](each.inner)
+    for _ in range(5):
+        assert program.fit_module().digest == expected.sync_module().digest
+        assert program.inner.param_groups[0]["lr"] == expected.inner.param_groups[0]["lr"]
+
+
+@pytest.mark.parametrize("name", STATES)
+def test_attribute_of_a_layer_gives_the_uploads_of_sync(create_program, name):  # noqa: F811
+    program, expected = (create_program(lambda: StatefulLayer(*STATES[name])) for _ in range(2))
+    for _ in range(3):
+        assert program.fit_module().digest == expected.sync_module().digest
+
+
+def test_tensor_in_read_only_memory_is_not_written(tmp_path):
+    np.save(path := tmp_path / "table.npy", np.ones(8, np.float32))
+    assert subprocess.run([sys.executable, "-c", READ_ONLY_SCRIPT, path], timeout=300).returncode == 0
