@@ -16,4 +16,16 @@
 
 **Tests.** `test_product_that_has_moved_to_one_weekday_is_forecast_on_that_weekday`, and the generated stores of `create_recent_weekday_restriction` and `create_weekday_launch`.
 
-**Regressions,** found by an independent tester (a model) of this fix. Any weekly gap restarted the history: a product that dropped one weekday lost its promotions' lift (324 for 480), and three weeks of short deliveries lowered the order for two more (100 for 140). The history now restarts only for a gap of four days or more, and only until a week has none (`test_order_recovers_after_weeks_with_stock_outs_on_the_same_weekdays`). Longer gaps that end still lower the order, and that case is an expected failure.
+**Regressions,** found by an independent tester (a model) of this fix. Any weekly gap restarted the history: a product that dropped one weekday lost its promotions' lift (324 for 480), and three weeks of short deliveries lowered the order for two more (100 for 140). The history now restarts only for a gap of four days or more, and only until a week has none (`test_order_recovers_after_weeks_with_stock_outs_on_the_same_weekdays`).
+
+Longer gaps that had ended still lowered the order, since the schedule had changed the statistics of zeros for good. The statistics are now those of 0.5.0 again, and a schedule only exempts its own runs while it holds.
+It ends when most of its empty weekdays have sales, so one stray sale or a missed selling day no longer ends it (`test_schedule_of_one_weekday_outlasts_an_unusual_week`).
+
+| Order / demand, five products | 0.5.0 | Before | Now |
+|---|---|---|---|
+| A week after 4 weeks with gaps of 5 days | 0.98 | 0.74 | 0.98 |
+| Two weeks after 12 weeks with gaps of 6 days | 0.80 | 0.84 | 1.01 |
+| A schedule of 5 weeks that holds | 3.49 | 1.00 | 1.00 |
+| A schedule with a stray sale | 2.84 | 1.22 | 1.05 |
+| A schedule with a closed selling day | 5.28 | 1.36 | 0.98 |
+| A week after 8 weeks with gaps of 3 days | 0.73 | 0.72 | 0.72 |

@@ -1,4 +1,4 @@
-# A plan row from before the store's first sale is dropped (open)
+# A plan row from before the store's first sale was dropped
 
 **Found by** an independent tester (a model) of the forecast's fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `SalesHistory.from_rows` drops the rows before the first sale.
 
-**Fix.** Not attempted yet.
+**Fix.** The plan rows of a product without sales move to the first period, so it is treated like one that was planned for that day.
 
-**Test.** Expected failure: `test_product_that_is_planned_before_the_stores_first_sale_stays_in_the_order`.
+**Test.** `test_product_that_is_planned_before_the_stores_first_sale_stays_in_the_order`.

@@ -147,9 +147,15 @@ def test_total_wape_and_bias_net_errors_within_a_product_and_backtest():
     assert compute_bias(np.vstack(forecasts) + 1, np.vstack(units)) == 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median weekday has the discount")
-def test_plan_that_ends_a_discount_of_four_weekdays_raises_no_other_price():
-    rows = [(day, 0, 1, 1.5 if day % 7 < 4 else 2.5, 0) for day in range(28)]
-    plan = [(day, 0, np.nan, 2.5, 0) for day in range(28, 32)]
+@pytest.mark.parametrize("weekday_count", [4, 5, 6])
+@pytest.mark.parametrize(
+    ("reduced_price", "planned_price"), [(1.5, 2.5), (2.25, 2.5), (1.5, 2.0), (1.5, 2.7), (2.25, 2.7)]
+)
+def test_plan_that_ends_a_discount_of_most_weekdays_raises_no_other_price(
+    weekday_count, reduced_price, planned_price
+):
+    rows = [(day, 0, 1, reduced_price if day % 7 < weekday_count else 2.5, 0) for day in range(28)]
+    plan = [(day, 0, np.nan, planned_price, 0) for day in range(28, 28 + weekday_count)]
     history = create_history([*rows, *plan]).fill_regular_prices(horizon=7)
-    assert history.prices[28:35, 0] == pytest.approx([2.5] * 7)
+    expected_prices = [planned_price] * weekday_count + [max(planned_price, 2.5)] * (7 - weekday_count)
+    assert history.prices[28:35, 0] == pytest.approx(expected_prices)

@@ -213,21 +213,18 @@ def test_high_quantile_after_a_faded_opening_peak_covers_the_demand():
     assert units_95 > 1.05 * means[-7:].sum()
 
 
-@pytest.mark.parametrize(
-    ("week_count", "gap_days"),
-    [
-        (3, 3),
-        pytest.param(
-            4,
-            5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the weekly gaps stay demand of 0"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("week_count", "gap_days"), [(3, 3), (4, 5), (12, 6)])
 def test_order_recovers_after_weeks_with_stock_outs_on_the_same_weekdays(week_count, gap_days):
     means = np.full((207, len(PRODUCTS)), 20.0)
     means[-14 - 7 * week_count : -14, :5] *= (np.arange(7 * week_count) % 7 >= gap_days)[:, None]
     (order, _, _), _ = compute_order(Scenario(means, 5), np.random.default_rng(0), datetime.date(2025, 6, 2))
     assert abs(order / means[-7:, :5].sum() - 1) < 0.15
+
+
+@pytest.mark.parametrize(("day", "units"), [(-21, 3), (-15, 0)], ids=["stray sale", "missed selling day"])
+def test_schedule_of_one_weekday_outlasts_an_unusual_week(day, units):
+    means = np.full((207, len(PRODUCTS)), 20.0)
+    means[-70:, :5] *= (np.arange(70) % 7 == 6)[:, None]
+    means[day, :5] = units
+    (order, _, _), _ = compute_order(Scenario(means, 5), np.random.default_rng(0), datetime.date(2025, 6, 2))
+    assert order == pytest.approx(means[-7:, :5].sum(), rel=0.15)

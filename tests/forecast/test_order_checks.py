@@ -107,7 +107,11 @@ def test_noise_of_shared_seasons_hardly_raises_the_error_of_three_weekly_stores(
     assert compute_error(blend_tables(histories)) < max_ratio * compute_error(exact_model)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history starts with the first sale")
-def test_product_that_is_planned_before_the_stores_first_sale_stays_in_the_order(load_store):
-    rows = [(add_days(-2), code, "", 2.5) for code in "abc"] + [(add_days(-1), code, 1, 2.5) for code in "ab"]
-    assert "c" in get_orders(load_store(rows, "date,product,units,price"))
+@pytest.mark.parametrize(("plan_day", "opening_day"), [(-2, -1), (-20, -3), (-27, -20)])
+def test_product_that_is_planned_before_the_stores_first_sale_stays_in_the_order(
+    load_store, plan_day, opening_day
+):
+    rows = [(add_days(plan_day), code, "", 2.5) for code in "abc"]
+    rows += create_rows(map(add_days, range(opening_day, 0)), 20, 2.5, products="ab")
+    orders = get_orders(load_store(rows, "date,product,units,price"))
+    assert 0 < orders["c"]["mean_units"] < 20 and orders["a"]["mean_units"] == pytest.approx(140, rel=0.3)

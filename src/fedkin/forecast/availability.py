@@ -42,32 +42,19 @@ class ZeroRuns:
         units, self._period_days = history.units, history.period_days
         self._surprisals = np.zeros((len(units) + 1, units.shape[1]), np.float32)
         self._lengths = np.zeros(self._surprisals.shape, np.int16)
-        self.schedule_starts = np.zeros_like(self._lengths)
-        """By (origin, product): the first period of a weekly schedule that has replaced another, or 0."""
         decay = 0.5 ** (1 / _HALF_LIVES[history.period_days])
         is_zero, has_sale = units == 0, units > 0
         if history.stock is not None:
             has_sale |= is_zero & (history.stock > 0)
             is_zero &= ~has_sale
-        week_lags = np.array([7, 14, 21]) if history.period_days == 1 else np.full(3, len(units))
-        counts, zero_counts, totals, surprisals, lengths, starts, expiries = np.zeros((7, units.shape[1]))
+        counts, zero_counts, totals, surprisals, lengths = np.zeros((5, units.shape[1]))
         for period, period_units in enumerate(np.nan_to_num(units)):
             # The beta-binomial probability of one more zero. Few sales leave the share of zeros uncertain.
             known_counts = counts.clip(1)
             priors = (1 + totals / known_counts / _PRIOR_SHAPE) ** -_PRIOR_SHAPE + known_counts**-2
             probabilities = (zero_counts + lengths + priors) / (counts + lengths + priors + 1)
+            surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0))
             lengths += is_zero[period]
-            # A run that each of the last weeks had on the same weekdays is the product's schedule.
-            rows = (period + 1 - week_lags).clip(0)
-            is_same = (self._lengths[rows] == lengths) & (lengths > 0)
-            is_weekly = is_same[0] & is_same[1]
-            # It is a new one if the first of these runs was improbable.
-            is_new = is_weekly & ~is_same[2] & (self._surprisals[rows[1]] >= MIN_SURPRISAL)
-            is_new &= lengths >= _MIN_NEW_SCHEDULE_GAP_DAYS
-            starts[is_new], expiries[is_weekly] = rows[1] - lengths[is_new], period + 7
-            starts[expiries < period] = 0
-            self.schedule_starts[period + 1] = starts
-            surprisals -= np.log(probabilities) * (is_zero[period] & (counts > 0) & ~is_weekly)
             # A run enters the statistics when it ends, and an improbable one counts as a single zero.
             is_end = has_sale[period]
             added_counts = np.where(surprisals < MIN_SURPRISAL, lengths, 1) * is_end
@@ -78,13 +65,37 @@ class ZeroRuns:
             surprisals[is_end] = lengths[is_end] = 0
             self._surprisals[period + 1], self._lengths[period + 1] = surprisals, lengths
         self._is_zero, self._has_sale = is_zero, has_sale
+        self._schedule_starts, self._schedule_gaps = self._find_schedules()
+
+    def _find_schedules(self) -> NDArray[np.int16]:
+        """Return by (origin, product) the first period and the longest run of a weekly schedule, or 0.
+
+        A schedule explains improbable runs that three consecutive weeks have on the same weekdays. It ends
+        once most of those weekdays have sales, and its runs are then stock-outs again.
+        """
+        schedules, lengths = np.zeros((2, *self._lengths.shape), np.int16), self._lengths
+        for origin in range(15, len(lengths) if self._period_days == 1 else 0):
+            schedules[:, origin] = schedules[:, origin - 1]
+            (starts, gaps), week = schedules[:, origin], slice(origin - 7, origin)
+            is_ended = (2 * self._is_zero[week].sum(0) < gaps) & (self._has_sale[week].sum(0) > 7 - gaps)
+            starts[is_ended] = gaps[is_ended] = 0
+            is_weekly = (lengths[[origin - 7, origin - 14]] == lengths[origin]).all(axis=0)
+            is_weekly &= self._is_zero[origin - 1] & (self._surprisals[origin - 14] >= MIN_SURPRISAL)
+            np.copyto(starts, origin - 14 - lengths[origin], where=is_weekly & (gaps == 0))
+            gaps[is_weekly] = lengths[origin - 14 : origin, is_weekly].reshape(2, 7, -1).max(1).min(0)
+        return schedules
+
+    def get_history_starts(self, origin: int) -> NDArray[np.int16]:
+        """Return by product the first period of a schedule that outdates the earlier sales, or 0."""
+        is_outdated = self._schedule_gaps[origin] >= _MIN_NEW_SCHEDULE_GAP_DAYS
+        return np.asarray(self._schedule_starts[origin] * is_outdated, np.int16)
 
     def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
         """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
         is_improbable = self._surprisals[start + 1 : origin + 1] >= MIN_SURPRISAL
         periods = np.arange(origin - start, dtype=np.int16)[:, None]
-        starts = self.schedule_starts[origin]
-        is_improbable &= (starts == 0) | (start + periods < starts) | (start + periods >= starts + 14)
+        is_longer = self._lengths[start + 1 : origin + 1] > self._schedule_gaps[origin]
+        is_improbable &= is_longer | (start + periods < self._schedule_starts[origin])
         columns = np.flatnonzero(is_improbable.any(axis=0))
 
         def find_next_period(is_match: NDArray[np.bool_]) -> NDArray[np.int16]:
@@ -100,9 +111,9 @@ class ZeroRuns:
         return np.asarray((self._lengths[periods] * self._period_days > MAX_OUT_OF_STOCK_DAYS).any(axis=0))
 
     def get_current_runs(self, origin: int) -> CurrentRuns:
-        return CurrentRuns(
-            self._surprisals[origin], self._lengths[origin].astype(np.int64) * self._period_days
-        )
+        lengths = self._lengths[origin].astype(np.int64)
+        surprisals = self._surprisals[origin] * (lengths > self._schedule_gaps[origin])
+        return CurrentRuns(surprisals, lengths * self._period_days)
 
 
 class ProductStates(NamedTuple):

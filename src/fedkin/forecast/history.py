@@ -23,6 +23,7 @@ PROMOTION_KIND_COUNT = 256
 MIN_PRICE_WEIGHT = 1e-9
 """A period's price is the mean over its units. A row without any has this weight."""
 _MATURE_DAYS = 364
+_MAX_SURCHARGE_RATIO = 1.3
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
@@ -87,6 +88,10 @@ class SalesHistory:
         start_date = sale_dates[0]
         periods = _get_periods(row_dates, start_date, period_days)
         period_count = int(_get_periods(sale_dates[-1:], start_date, period_days)[0]) + 1
+        # The plans for a delayed opening apply from the first sale.
+        if (is_early := (periods < 0) & np.isnan(row_units)).any():
+            row_products = np.asarray(product_indexes)
+            periods[is_early & ~np.isin(row_products, row_products[row_units > 0])] = 0
         is_kept = (periods >= 0) & (periods < period_count + 366 // period_days)
         catalog_indexes, columns = np.unique(np.asarray(product_indexes)[is_kept], return_inverse=True)
         shape = (int(periods[is_kept].max()) + 1, len(catalog_indexes))
@@ -238,13 +243,20 @@ class SalesHistory:
         sale_prices = np.vstack([known_prices[:count], np.where(is_running, known_prices[count], np.nan)])
         known_prices[count] = np.where(is_running, np.nan, known_prices[count])
         regular_prices, ratios = estimate_regular_prices(sale_prices, self.period_days)
+        max_ratios, max_prices = ratios[0].max(axis=0), np.full_like(regular_prices, np.nan)
         for period in range(count, count + horizon):
             weekday_ratios = ratios[:, period % ratios.shape[1]]
+            # A plan may end or lessen a discount of most weekdays, so dearer days rise only by a surcharge.
+            top_prices = np.fmin(max_prices, regular_prices * max_ratios)
+            has_surcharge = (max_ratios <= _MAX_SURCHARGE_RATIO) & (known_prices[period] < 0.99 * top_prices)
+            is_limited = ~np.isnan(known_prices[period]) & ~has_surcharge
+            np.copyto(max_prices, np.fmax(top_prices, known_prices[period]), where=is_limited)
             # A plan changes the regular price as far as no ratio of its weekday explains it.
             candidates = known_prices[period] / weekday_ratios
             regular_prices = np.fmin(np.fmax(regular_prices, candidates.min(axis=0)), candidates.max(axis=0))
             is_unplanned = np.isnan(prices[period]) & (promotions[period] == 0)
-            np.copyto(prices[period], regular_prices * weekday_ratios[0], where=is_unplanned)
+            expected_prices = np.fmin(regular_prices * weekday_ratios[0], max_prices)
+            np.copyto(prices[period], expected_prices, where=is_unplanned)
         return dataclasses.replace(self, prices=prices, promotions=promotions)
 
 

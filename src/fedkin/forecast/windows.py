@@ -74,7 +74,9 @@ class WindowReader:
         """Return ascending `periods` as they were known at `origin`, without the sales before `start`."""
         rows = periods.clip(0)
         units = self.units[rows]
-        is_used = ~np.isnan(units) & (periods[:, None] >= self.zero_runs.schedule_starts[origin].clip(start))
+        is_used = ~np.isnan(units) & (
+            periods[:, None] >= self.zero_runs.get_history_starts(origin).clip(start)
+        )
         is_used &= rows[:, None] != self._launches.list_ignored_periods(origin)
         is_used[np.isin(rows, self._partial_weeks.list_periods(origin))] = False
         if origin:
