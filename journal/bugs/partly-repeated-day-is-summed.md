@@ -14,4 +14,4 @@
 
 **Cost.** Such files need one answer. With 6,000,000 rows the CPU time was unchanged (12.1 against 12.3 s for daily rows, 24 against 27 s for receipts; one run each on a busy machine). The four public chains read as before.
 
-**Regressions,** found by an independent tester (a model) of this fix. A tab's second round, with its time in the date column, and a till with a number counted as copies, which a saved `--copies drop` deleted. Both are part of a row's identity now. A store with few single sales a day passed for daily totals, so days without a repetition count only if chance would give one. A repeated day whose average price has changed stays summed, since a markdown has the same rows.
+**Regressions,** found by an independent tester (a model) of this fix. A tab's second round, with its time in the date column, and a till with a number counted as copies, which a saved answer deleted. Both are part of a row's identity now. A store with few single sales a day passed for daily totals, so days without a repetition count only if chance would give one. A repeated day whose average price has changed stays summed, since a markdown has the same rows.

@@ -265,7 +265,7 @@ def test_only_lines_of_a_second_payment_are_copies(tmp_path, inserted_lines, exp
     for index, line in sorted(inserted_lines.items(), reverse=True):
         lines.insert(index, line.format(DATES[0]))
     (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},receipt,payment", *lines, ""]))
-    assert read_total(path, "--copies drop") == expected_totals[0]
+    assert read_total(path, "--copies lines=drop") == expected_totals[0]
     assert (check_answers(path) if len(expected_totals) > 1 else [read_total(path)]) == expected_totals
 
 
@@ -274,14 +274,14 @@ def test_rows_of_a_till_with_another_number_are_no_copies(tmp_path):
     lines = [f"{line},1" for line in format_rows(units, range(len(units)))]
     lines += [f"{line},2" for line in format_rows(units, [len(units) - 1], range(2))]
     (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},till", *lines, ""]))
-    assert read_total(path, "--copies drop") == units.sum() + units[-1, :2].sum()
+    assert read_total(path, "--copies rows=drop") == units.sum() + units[-1, :2].sum()
 
 
 def test_voided_receipt_with_an_item_twice_is_a_row_that_the_newer_export_lacks(tmp_path):
     header, lines = f"{HEADER},receipt", [f"{DATES[0]},P{index % 3},2,R{index}" for index in range(20)]
     voided = [f"{DATES[0]},P0,5,R99"] * 2
     (path := tmp_path / "sales.csv").write_text("\n".join([header, *lines, *voided, header, *lines, ""]))
-    assert check_answers(path, "--overlap replace") == [40, 50]
+    assert check_answers(path, "--overlap replace --copies lines=keep") == [40, 50]
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -291,3 +291,99 @@ def test_single_sales_of_a_store_with_few_a_day_need_no_answer(tmp_path, seed):
     units = generator.integers(1, 4, len(dates))
     lines = [f"{date},P{generator.integers(60)},{count}" for date, count in zip(dates, units, strict=True)]
     assert read_total(write_lines(tmp_path / "sales.csv", lines)) == units.sum()
+
+
+@pytest.mark.parametrize("separator", [[HEADER], []], ids=["header", "no header"])
+def test_saved_answer_for_two_shifts_does_not_sum_a_later_repeated_export(tmp_path, separator):
+    early, late = (draw_units(np.random.default_rng(seed)) for seed in range(2))
+    lines = [
+        line
+        for day in range(len(DATES))
+        for shift in (early, late)
+        for line in (HEADER, *format_rows(shift, [day]))
+    ]
+    path, total = write_lines(tmp_path / "sales.csv", lines[1:]), early.sum() + late.sum()
+    assert find_answers(path, total).split() == ["--overlap", "sum"]
+    write_lines(path, [*lines[1:], *separator, *format_rows(late, [-1])])
+    assert check_answers(path, "--overlap sum") == [total, total + late[-1].sum()]
+
+
+@pytest.mark.parametrize("separator", [[HEADER], []], ids=["header", "no header"])
+def test_sum_counts_the_copies_of_a_file_without_another_overlap(tmp_path, separator):
+    units = draw_units(np.random.default_rng(0))
+    lines = format_rows(units, range(len(DATES)))
+    path = write_lines(tmp_path / "sales.csv", [*lines, *separator, *lines])
+    assert read_total(path, "--overlap sum") == 2 * units.sum()
+
+
+@pytest.mark.parametrize("expected_total", [48, 50])
+def test_answer_for_a_second_payment_does_not_apply_to_repeated_receipts(tmp_path, expected_total):
+    lines = [f"{HEADER},receipt,payment", *create_receipt_lines(), ""]
+    lines.insert(3, f"{DATES[0]} 12:00,P0,2,R0,9000")
+    (path := tmp_path / "sales.csv").write_text("\n".join(lines))
+    options = find_answers(path, expected_total)
+    path.write_text("\n".join([*lines[:-1], *lines[-7:-3], ""]))
+    assert check_answers(path, options) == [expected_total, expected_total + 8]
+
+
+def write_flagged_sales(path, header, values, select_flagged):
+    """Write three sales of 2 units for each product and day. Return the units of the unflagged ones."""
+    cells = [(day, column) for day in range(len(DATES)) for column in range(PRODUCT_COUNT)] * 3
+    flags = [select_flagged(index, *cell) for index, cell in enumerate(cells)]
+    lines = [
+        f"{DATES[day]} {8 + index // 60}:{index % 60:02d},P{column},2,{values[flag]}"
+        for index, ((day, column), flag) in enumerate(zip(cells, flags, strict=True))
+    ]
+    path.write_text("\n".join([f"{HEADER},{header}", *lines, ""]))
+    return 2 * flags.count(False)
+
+
+@pytest.mark.parametrize("values", [("0", "1"), ("1", "0"), ("N", "Y"), ("false", "true"), ("", "X")])
+def test_void_flag_in_an_unknown_column_gets_a_question(tmp_path, values):
+    path = tmp_path / "sales.csv"
+    total = write_flagged_sales(path, "Mitatoity", values, lambda index, day, column: index % 17 == 0)
+    assert check_answers(path)[0] == total
+    find_answers(path, 6 * len(DATES) * PRODUCT_COUNT)
+
+
+def test_single_void_flag_of_a_small_file_gets_a_question(tmp_path):
+    lines = [f"{DATES[0]},A,5,0", f"{DATES[1]},A,5,0", f"{DATES[1]},B,30,1", f"{DATES[2]},A,5,0"]
+    (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},Mitatoity", *lines, ""]))
+    assert check_answers(path)[0] == 15
+
+
+@pytest.mark.parametrize(
+    ("header", "select_flagged"),
+    [
+        ("Luomu", lambda index, day, column: column < 2),
+        ("Pyha", lambda index, day, column: day % 7 == 0),
+        ("Verkko", lambda index, day, column: index % 5 < 2),
+        ("Loyalty", lambda index, day, column: index % 17 == 0),
+    ],
+    ids=["product", "day", "frequent", "known header"],
+)
+def test_flag_that_marks_no_voids_needs_no_answer(tmp_path, header, select_flagged):
+    write_flagged_sales(path := tmp_path / "sales.csv", header, ("0", "1"), select_flagged)
+    assert read_total(path) == 6 * len(DATES) * PRODUCT_COUNT
+
+
+@pytest.mark.parametrize(
+    ("pattern", "replacement", "is_refused"),
+    [
+        (r"^2024-03-01,", "2024-03-91,", True),
+        (r"^(2024-03-01,P\d+,5)", r"\1 Stck.x", True),
+        (r"^(2024-02-[12]\d,P3,5)", r"\1 Stck.x", True),
+        (r",P3,", ",4.00638E+12,", True),
+        (r"^2023-11-01,", "2023-11-91,", False),
+        (r"^(2024-02-1(\d),P\2,5)", r"\1 Stck.x", False),
+    ],
+    ids=["last date", "last units", "product's units", "product's code", "old date", "scattered"],
+)
+def test_few_unreadable_sales_are_refused_only_if_they_hide_a_recent_day_or_product(
+    tmp_path, pattern, replacement, is_refused
+):
+    dates = np.datetime64("2024-03-01") - np.arange(150)[::-1]
+    lines = [re.sub(pattern, replacement, f"{date},P{column},5") for date in dates for column in range(60)]
+    result = inspect_file(write_lines(tmp_path / "sales.csv", lines))
+    assert result.exit_code == is_refused, result.output
+    assert ("are unreadable" if is_refused else "rows left out") in result.output

@@ -43,12 +43,6 @@ def test_unmarked_section_boundary_gets_a_question(write_export, name):
     check_behavior(result.exit_code == 1, f"the total is {total}, without a question")
 
 
-@mark_known_issue("a column with an unknown header excludes no row")
-def test_void_flag_in_an_unknown_column_excludes_its_row_or_gets_a_question(write_export):
-    result = inspect_file(write_export("Date,SKU,Qty,Mitatoity|18,A,5,0|19,A,5,0|19,B,30,1|20,A,5,0"))
-    check_behavior(result.exit_code == 1 or "total units: 15\n" in result.output, result.output)
-
-
 @mark_known_issue("the model has no cycle of four weeks")
 def test_order_follows_a_cycle_of_14_high_and_14_low_days():
     means = create_means(28 * 7)
@@ -123,12 +117,3 @@ def test_forged_votes_do_not_multiply_an_order_under_an_offer():
 def test_lift_of_one_day_promotions_with_pairs_is_right_without_a_calendar():
     ratio, _ = compute_bundle_lift_ratios(2, 150, 12)
     check_behavior(ratio < 1.5, f"the lift is {ratio:.1f} times the true one")
-
-
-@mark_known_issue("an option does not record the rows for which it was given")
-def test_saved_answer_for_two_shifts_does_not_sum_a_later_repeated_export(write_export):
-    header, day = "Date,SKU,Qty", "21,A,1|21,B,2|21,C,3|21,D,4"
-    text = f"{header}|20,A,5|{header}|20,A,2"
-    assert "--overlap sum  (total units: 7)" in inspect_file(write_export(text)).output
-    result = inspect_file(write_export(f"{text}|{header}|{day}|{header}|{day}"), "--overlap sum")
-    check_behavior(result.exit_code == 1 or "total units: 17\n" in result.output, result.output)

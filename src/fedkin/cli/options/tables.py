@@ -129,8 +129,11 @@ def pass_sales_reader(function: Command) -> Command:
         ),
         help="For sales that occur again in another part of the file.",
     )
-    @click.option(
-        "--copies", type=click.Choice(["keep", "drop"]), help="For rows that may be copies of others."
+    @_add_assignment_option(
+        "--copies",
+        "KIND=keep|drop",
+        "For rows that may be copies of others. KIND is days, rows, lines or omitted. Repeatable.",
+        is_mapping=True,
     )
     @click.option("--week-date", type=click.Choice(["first", "last"]), help="The day that dates a week.")
     @functools.wraps(function)

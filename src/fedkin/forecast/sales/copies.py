@@ -6,13 +6,13 @@ from collections.abc import Sequence
 import polars as pl
 
 from fedkin.forecast.sales.column_choice import Columns
-from fedkin.forecast.sales.options import SalesOptions
+from fedkin.forecast.sales.options import CopyKind, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, remove_rows
 from fedkin.forecast.sales.text_columns import match_pattern
 
 # With fewer different units, every line of a day's receipts can occur twice by chance.
-_MIN_DISTINCT_UNITS_COUNT = 4
+MIN_DISTINCT_UNITS_COUNT = 4
 # Single sales can repeat fewer products of a day by chance, and leave fewer days without any repetition.
 _MIN_REPEATED_PRODUCT_COUNT, _MIN_PLAIN_DAY_SHARE = 5, 1 / 3
 _DAILY_TOTALS_DAY_SHARE = 2 / 3
@@ -28,18 +28,15 @@ def remove_repeated_rows(
     rows: pl.DataFrame, block_rows: list[int], columns: Columns, headers: Sequence[str], options: SalesOptions
 ) -> tuple[pl.DataFrame, list[RowIssue]]:
     """Follows `remove_overlaps`. `block_rows` start the blocks, and `headers` are those of the file."""
-    if options.overlap == "sum":
-        return rows, []
     rows, issues = _remove_repeated_days(rows, options)
-    if options.copies == "keep":
-        return rows, issues
     # Rows that differ in a status or a type, such as a sale and its void, are no copies.
     line_names = [*_LINE_COLUMNS, *map(str, columns.kinds)]
-    if rows["receipt"].count():
+    if "keep" in (options.copies.get("days"), options.copies.get("rows")):
+        removed: list[RowIssue] = []
+    elif rows["receipt"].count():
         is_copy = _find_returning_receipts(rows, [*line_names, "date_text", "time"])
-        rows, removed = remove_copies(
-            rows, is_copy, "an earlier row of its receipt, above other receipts", options
-        )
+        reason = "an earlier row of its receipt, above other receipts"
+        rows, removed = remove_copies(rows, is_copy, "rows", reason, options)
     else:
         # A till or a line has a whole number. An amount has decimals, and rises with the units.
         numbers = [
@@ -48,7 +45,7 @@ def remove_repeated_rows(
         labels = [*map(str, (*columns.kinds, *columns.text_indexes)), *numbers]
         is_copy = _find_repeated_totals(rows, block_rows, labels)
         reason = "a later row for its product and day, although other days have only one"
-        rows, removed = remove_copies(rows, is_copy, reason, options)
+        rows, removed = remove_copies(rows, is_copy, "rows", reason, options)
     issues += removed
     keys = rows.select(line_names).hash_rows()
     if not (is_repeated := find_duplicates(keys, keys.filter(rows["units"] != 0))).any():
@@ -68,24 +65,25 @@ def remove_repeated_rows(
             reason = f"the same line in its receipt, under another {header!r}"
         else:
             continue
-        rows, removed = remove_copies(rows, rows.select(select_rows(copies)).to_series(), reason, options)
+        is_copy = rows.select(select_rows(copies)).to_series()
+        rows, removed = remove_copies(rows, is_copy, "lines", reason, options)
         return rows, issues + removed
     return rows, issues
 
 
 def remove_copies(
-    rows: pl.DataFrame, is_copy: pl.Series, reason: str, options: SalesOptions
+    rows: pl.DataFrame, is_copy: pl.Series, kind: CopyKind, reason: str, options: SalesOptions
 ) -> tuple[pl.DataFrame, list[RowIssue]]:
-    """Keep or drop the rows of `is_copy`, as the options state. `reason` says what such a row has."""
-    if options.copies == "keep" or not is_copy.any():
+    """Keep or drop the rows of `is_copy`, as stated for their `kind`. `reason` says what such a row has."""
+    if options.copies.get(kind) == "keep" or not is_copy.any():
         return rows, []
-    if options.copies == "drop":
+    if options.copies.get(kind) == "drop":
         return remove_rows(rows, [(reason, "product", pl.lit(is_copy))])
     row, date, product = rows.filter(is_copy).select("row", "date", "product").row(0)
     raise Question(
         f"row {row} ({product!r} on {date}) has {reason}. Are such rows, {is_copy.sum()} in all, sales of "
         "their own, or copies?",
-        [SalesOptions(copies="drop"), SalesOptions(copies="keep")],
+        [SalesOptions(copies={kind: "drop"}), SalesOptions(copies={kind: "keep"})],
     )
 
 
@@ -104,21 +102,21 @@ def _remove_repeated_days(rows: pl.DataFrame, options: SalesOptions) -> tuple[pl
     """Ask about a day that occurs several times, as after appending an export without its header."""
     keys = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
     days = _count_copies(rows, keys, pl.col("units").is_not_null()).filter(
-        pl.col("copy_counts").list.sum() == pl.col("len"), pl.col("units") >= _MIN_DISTINCT_UNITS_COUNT
+        pl.col("copy_counts").list.sum() == pl.col("len"), pl.col("units") >= MIN_DISTINCT_UNITS_COUNT
     )
     counts = {
         date: count
         for date, counts in days.select("date", "copy_counts").iter_rows()
         if (count := math.gcd(*counts)) > 1
     }
-    if not counts:
+    if not counts or options.copies.get("days") == "keep":
         return rows, []
-    if options.copies != "drop":
+    if "days" not in options.copies:
         date, count = next(iter(counts.items()))
         raise Question(
             f"every row of {date} occurs {'twice' if count == 2 else f'{count} times'}. Are all of them "
             "sales, or does an appended export repeat that day?",
-            [SalesOptions(overlap="sum"), SalesOptions(copies="drop")],
+            [SalesOptions(copies={"days": "keep"}), SalesOptions(copies={"days": "drop"})],
         )
     is_copy = pl.int_range(pl.len()).over("key") % pl.col("date").replace_strict(counts, default=1) > 0
     is_copy = pl.lit(rows.select("date", key=keys).select(is_copy).to_series())

@@ -14,7 +14,7 @@ from fedkin.forecast.sales.tables import Table
 from fedkin.forecast.sales.text_columns import list_distinct
 
 FLAG_PATTERN = r"(?i)^(true|false|yes|no|[ynx01])$"
-_PROMOTION_PATTERN = r"promo|aktion|angebot|oferta|offer|deal(?!er)|special|onsale|markdown|campaign|discount"
+PROMOTION_PATTERN = r"promo|aktion|angebot|oferta|offer|deal(?!er)|special|onsale|markdown|campaign|discount"
 _AMOUNT_PATTERN = r"^\W*([2-9]|\d\d+|\d+[.,]\d*[1-9])([.,]\d+)*\W*$"
 _TIME_PATTERN = r"\d:\d\d|^1[0-8]\d{8}(\d{3}|\.\d+)?$|^\d{8}T?\d{6}"
 """A time of day, a Unix time, or a compact timestamp."""
@@ -70,7 +70,7 @@ def describe_unused_promotions(table: Table, unused_indexes: list[int]) -> list[
     """Return a warning for each column of flags under a header such as 'promo_item_yn'."""
     warnings = []
     for index in unused_indexes:
-        if re.search(_PROMOTION_PATTERN, normalize_header(header := table.header.cells[index])):
+        if re.search(PROMOTION_PATTERN, normalize_header(header := table.header.cells[index])):
             texts = list_distinct(table.get_column(index))
             if len(texts) <= 4 and not list_unknown_flags(texts) and (parse_flags(texts) == 1).any():
                 answer = SalesOptions(headers={"promotion": header}).format_arguments()

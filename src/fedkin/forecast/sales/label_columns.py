@@ -19,6 +19,7 @@ from fedkin.forecast.sales.labels import (
     describe_labels,
     find_doubtful_labels,
     find_minority_labels,
+    find_rare_flags,
 )
 from fedkin.forecast.sales.options import RowFilter, SalesOptions
 from fedkin.forecast.sales.questions import Question
@@ -133,6 +134,8 @@ def _find_labels(
             doubtful = find_minority_labels(column.header, labels, has_kind_column)
             if doubtful and _describes_day(evidence.rows, column.name):
                 doubtful = []
+        if not (doubtful or has_kind_column) and (flags := find_rare_flags(column.header, labels)):
+            return labels, flags if _may_mark_voids(evidence, column.name, flags[0]) else []
     else:
         words = free_texts.filter(free_texts.str.contains(ROW_WORD_PATTERN)).to_list()
         labels = evidence.summarize_labels(column.name, False, words) if words else []
@@ -151,6 +154,15 @@ def _find_labels(
     elif doubtful and not column.purpose and _is_incomplete_attribute(evidence, column.name, labels):
         doubtful = [label for label in doubtful if label.kind or not label.text]
     return labels, doubtful
+
+
+def _may_mark_voids(evidence: LabelEvidence, name: str, flag: Label) -> bool:
+    """Return whether enough rows show neither daily totals nor an attribute of a day or a product."""
+    sample = evidence.sample
+    has_daily_totals = sample.n_unique(["store", "date", "product"]) == sample.height
+    if (has_daily_totals and sample.height >= _MIN_AGREEING_ROW_COUNT) or _describes_day(evidence.rows, name):
+        return False
+    return flag.row_count == 1 or not _describes_product(evidence.rows, name)
 
 
 def _is_incomplete_attribute(evidence: LabelEvidence, name: str, labels: Sequence[Label]) -> bool:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import polars as pl
 
 from fedkin.forecast.sales.amounts import sample_products
+from fedkin.forecast.sales.flag_columns import FLAG_PATTERN, PROMOTION_PATTERN
 from fedkin.forecast.sales.kind_words import Kind, find_kind
 from fedkin.forecast.sales.numbers import parse_flags
 from fedkin.forecast.sales.options import SalesOptions
@@ -35,6 +36,12 @@ _ATTRIBUTE_PATTERN = re.compile(
     re.IGNORECASE,
 )
 """Headers of who sold, bought or paid how and what. Their rows are all sales."""
+_SALE_FLAG_PATTERN = re.compile(
+    rf"{PROMOTION_PATTERN}|holiday|week|stock|online|web|weigh|scan|manual|coupon|gift|take.?(away|out)|to.?go"
+    r"|snap|ebt|wic|display|feature|organic|new|return.?(customer|guest)",
+    re.IGNORECASE,
+)
+_MAX_VOID_FRACTION = 0.3
 
 
 @dataclass(frozen=True)
@@ -151,6 +158,21 @@ def find_minority_labels(header: str, labels: Sequence[Label], has_kind_column: 
         label
         for label in others
         if label.text and label.kind is None and label.open_units and not _is_reversal(label, labels)
+    ]
+
+
+def find_rare_flags(header: str, labels: Sequence[Label]) -> list[Label]:
+    """Return the rare value of a column of yes and no, which may mark void rows under an unknown header."""
+    if len(labels) < 2 or _ATTRIBUTE_PATTERN.search(header) or _SALE_FLAG_PATTERN.search(header):
+        return []
+    if not all(re.search(FLAG_PATTERN, label.text) for label in labels if label.text):
+        return []
+    max_row_count = _MAX_VOID_FRACTION * sum(label.row_count for label in labels)
+    values = parse_flags(pl.Series([label.text or "0" for label in labels]))
+    return [
+        label
+        for label, value in zip(labels, values, strict=True)
+        if value != values[0] and label.text and label.row_count <= max_row_count and label.open_units > 0
     ]
 
 

@@ -17,6 +17,7 @@ WeekDate: TypeAlias = Literal["first", "last"]
 Overlap: TypeAlias = Literal[
     "sum", "sum-sections", "replace", "replace-reports", "replace-sections", "replace-blocks"
 ]
+CopyKind: TypeAlias = Literal["days", "rows", "lines", "omitted"]
 
 REQUIRED_COLUMNS = ("date", "product", "units")
 KIND_COLUMNS = ("status", "transaction_type", "voided", "returned")
@@ -75,7 +76,7 @@ class SalesOptions(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkno
     section_continuations: tuple[str, ...] = msgspec.field(name="continue-section", default=())
     overlap: Overlap | None = None
     week_date: WeekDate | None = msgspec.field(name="week-date", default=None)
-    copies: Literal["keep", "drop"] | None = None
+    copies: dict[CopyKind, Literal["keep", "drop"]] = msgspec.field(default_factory=dict)
 
     def __post_init__(self) -> None:
         for column, header in self.headers.items():

@@ -2,7 +2,7 @@
 
 import polars as pl
 
-from fedkin.forecast.sales.copies import find_duplicates, remove_copies, select_rows
+from fedkin.forecast.sales.copies import MIN_DISTINCT_UNITS_COUNT, find_duplicates, remove_copies, select_rows
 from fedkin.forecast.sales.options import Overlap, SalesOptions
 from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, remove_rows
@@ -18,13 +18,17 @@ _MIN_REPEATED_RECEIPT_COUNT = 3
 
 def remove_overlaps(
     rows: pl.DataFrame, blocks: dict[int, list[Title | None]], options: SalesOptions
-) -> tuple[pl.DataFrame, list[RowIssue]]:
-    """Drop the rows whose store, product, date, time and receipt a newer block has. Follows `parse_cells`."""
-    if (overlap := options.overlap) == "sum":
-        return rows, []
+) -> tuple[pl.DataFrame, list[RowIssue], SalesOptions]:
+    """Drop the rows whose store, product, date, time and receipt a newer block has. Follows `parse_cells`.
+
+    Also returns the options for copies. 'sum' was given for those if no blocks have different units.
+    """
+    overlap, copy_options = options.overlap, options
+    if overlap == "sum":
+        copy_options = SalesOptions(copies={"days": "keep"}).merge(options)
     blocks = blocks | {row: [None] for row in _find_headerless_exports(rows, list(blocks))}
     if len(blocks) < 2:
-        return rows, []
+        return rows, [], copy_options
     blocks = dict(sorted(blocks.items()))
     labels = [next((title.label for title in lines[::-1] if title), None) for lines in blocks.values()]
     starts = pl.DataFrame(
@@ -45,6 +49,12 @@ def remove_overlaps(
     sales = rows.select("row", "date", "product", "units", key=keys).with_row_index().filter(is_sale)
     indexes = first_rows.search_sorted(sales["row"], "right") - 1
     sales = sales.hstack(starts[indexes]).drop_nulls("date")
+    if overlap == "sum":
+        totals = sales.group_by("key", "block").agg(pl.sum("units"))
+        options = options if totals.n_unique(["key", "units"]) > totals["key"].n_unique() else copy_options
+        is_copy = rows.select(select_rows(_find_copied_days(rows, sales, days))).to_series()
+        reason = "a copy of its day in another part of the file"
+        return *remove_copies(rows, is_copy, "days", reason, options), options
     is_newest_first = _is_newest_first(sales, days)
 
     def find_replaced(part: str, *group: str) -> pl.Series:
@@ -60,7 +70,7 @@ def remove_overlaps(
     # Under different titles of one report, rows are those of two shifts, or those of two exports.
     spans_titles = (is_in_newer_block & ~is_repeated).any()
     if not is_repeated.any() and (not spans_titles or overlap == "sum-sections"):
-        return rows, []
+        return rows, [], options
     offered = [mode for mode, mask in masks.items() if mask.any()] or ["sum-sections"]
     # 'replace' holds only while all readings agree, so a new section never replaces another unasked.
     if is_repeated.any() and (masks["replace-reports"] == masks["replace-sections"]).all():
@@ -92,8 +102,31 @@ def remove_overlaps(
     is_replaced = select_rows(days.filter("is_replaced"))
     rows, replaced = remove_rows(rows, [("a newer row that replaces it", "product", is_replaced)])
     is_lacking = rows.drop_in_place("is_lacking")
-    rows, outdated = remove_copies(rows, is_lacking, "a newer export of its day without it", options)
-    return rows, replaced + outdated
+    rows, outdated = remove_copies(
+        rows, is_lacking, "omitted", "a newer export of its day without it", options
+    )
+    return rows, replaced + outdated, options
+
+
+def _find_copied_days(rows: pl.DataFrame, sales: pl.DataFrame, days: pl.DataFrame) -> pl.DataFrame:
+    """Return the rows of each block's day that another block mostly has with the same units.
+
+    `sales` and `days` are those of `_is_exported_again`.
+    """
+    sales = sales.with_columns(receipt=rows["receipt"].gather(sales["index"])).filter(pl.col("units") != 0)
+    sales = sales.with_columns(pl.col("units").sum().over("key", "block"))
+    days = days.filter(rows["units"].gather(days["index"]) != 0).group_by("block", "date").len()
+    others = sales.select("key", "units", "block").unique().sort("block")
+    others = others.with_columns(other=pl.col("block").shift(-1).over("key", "units")).drop_nulls("other")
+    pairs = sales.join(others, on=["key", "units", "block"])
+    pairs = pairs.group_by("block", "other", "date").agg(
+        "index", distinct_count=pl.struct("units", "receipt").n_unique()
+    )
+    copies = pairs.join(days, on=["block", "date"]).filter(
+        pl.col("distinct_count") >= MIN_DISTINCT_UNITS_COUNT,
+        pl.col("index").list.len() >= _MIN_CONFIRMED_SHARE * pl.col("len"),
+    )
+    return copies.select(pl.col("index").explode())
 
 
 def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[int]:

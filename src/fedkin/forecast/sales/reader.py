@@ -121,7 +121,7 @@ class _SalesFile:
         # With only its last row, the table no longer keeps the columns of `rows` in memory.
         table = dataclasses.replace(table, cells=table.cells[[-1]])
         rows = parse_cells(rows, table, columns, headers, options, warnings)
-        rows, replaced = remove_overlaps(rows, blocks, options)
+        rows, replaced, options = remove_overlaps(rows, blocks, options)
         rows, copies = remove_repeated_rows(rows, list(blocks), columns, table.header.cells, options)
         rows, excluded = rows.drop("time", "is_sale"), excluded + replaced + copies
         check_last_number(rows, table, columns, options)

@@ -21,6 +21,8 @@ MIN_OUTLIER_RATIO = 1000
 MAX_LEFT_OUT_FRACTION = 0.5
 MAX_UNREADABLE_FRACTION, MAX_UNREADABLE_ROW_COUNT = 0.02, 2
 """A file in which more sales than both are unreadable would give too small an order. A footer has fewer."""
+_MAX_RECENT_UNREADABLE_FRACTION, _RECENT_SPAN = 0.25, datetime.timedelta(days=28)
+"""The same for one of the latest days, or for one product during them."""
 _MAX_PLAN_AGE = datetime.timedelta(days=28)
 _COMPARED_ROW_COUNT, _MIN_CUT_RATIO = 28, 4
 
@@ -54,6 +56,10 @@ def remove_invalid_rows(
     is_unreadable |= date.is_not_null() & units.is_null() & match_pattern(all_rows["units_text"], r"\d")
     is_unreadable &= ~match_pattern(all_rows["date_text"], r"(?i)total")
     unreadable_count, all_count = all_rows.select((is_sale & is_unreadable).sum()).item(), all_rows.height
+    gap = None
+    if unreadable_count > MAX_UNREADABLE_ROW_COUNT:
+        sales = all_rows.select("row", "store", "date", "product", is_sale=is_sale, is_lost=is_unreadable)
+        gap = _describe_recent_gap(sales.filter("is_sale"))
     rows, left_out = remove_rows(all_rows, checks)
     is_expired = units.is_null() & ~is_plan.fill_null(False)
     # A recent plan with a price lists its product until the first sale.
@@ -77,7 +83,32 @@ def remove_invalid_rows(
         raise ConfigurationError(
             f"only {rows['units'].count()} of {all_count} rows are usable sales: {causes}"
         )
+    if gap:
+        raise ConfigurationError(
+            f"{gap} are unreadable. Correct them, or leave them out with --where 'HEADER!=VALUE'. The file "
+            f"has rows: {'; '.join(map(str, left_out))}"
+        )
     return rows, left_out
+
+
+def _describe_recent_gap(sales: pl.DataFrame) -> str | None:
+    """Name a recent day or a product of which many `sales` have `is_lost`, although the file has few."""
+    # A row with an unreadable date belongs beside its neighbors.
+    date, is_lost = pl.col("date"), pl.col("is_lost")
+    sales = sales.sort("row").with_columns(date.forward_fill().backward_fill())
+    last_date = date.filter(date <= datetime.date.today()).max()
+    sales = sales.filter(date > last_date - _RECENT_SPAN)
+    for column, subject in (("product", "the latest sales of {!r}"), ("date", "the sales around {}")):
+        gaps = sales.group_by("store", column).agg(
+            is_lost.sum(), pl.len(), pl.col("row").filter(is_lost).min()
+        )
+        gaps = gaps.filter(
+            is_lost > MAX_UNREADABLE_ROW_COUNT, is_lost > _MAX_RECENT_UNREADABLE_FRACTION * pl.col("len")
+        )
+        if not gaps.is_empty():
+            _, value, count, _, row = gaps.sort("row").row(0)
+            return f"from row {row}, {count} of {subject.format(value)}"
+    return None
 
 
 def describe_missing_products(rows: pl.DataFrame) -> list[str]:
