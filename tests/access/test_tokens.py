@@ -331,6 +331,73 @@ def test_revocation_names_the_client_tokens_that_it_has_issued_and_ends_them_on_
         assert json.loads(entry.details)["descendants"] == ["job"]
 
 
+def test_revocation_by_http_names_the_client_tokens_that_stay_valid():
+    with LocalCluster(1, archive=None) as cluster:
+        clusters.create_federation(cluster)
+        token, info = cluster.admin.create_token("helpdesk", "operator")
+        with AdminClient(cluster.endpoints, token) as helpdesk:
+            helpdesk.rotate_client("chain", "a")
+            helpdesk.enroll_clients("chain", ["c"])
+        admin, path = RawClient(cluster, cluster.admin_token), f"/v1/tokens/{info.token_id}"
+        response = admin.send("DELETE", path)
+        assert (response.status, get_status(cluster, token)) == (200, 401)
+        assert (response.json["issued_client_ids"], response.json["is_complete"]) == (
+            {"chain": ["a", "c"]},
+            True,
+        )
+        cluster.admin.rotate_client("chain", "a")
+        assert admin.send("DELETE", path).json["issued_client_ids"] == {"chain": ["c"]}
+        cluster.admin.revoke_client("chain", "c")
+        assert admin.send("DELETE", path).status == 204
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_revocation_fails_until_the_end_of_the_issued_tokens_is_archived(tmp_path, monkeypatch, is_rotated):
+    with LocalCluster(1, archive=tmp_path / "archive") as cluster:
+        clusters.create_federation(cluster)
+        with AdminClient(
+            cluster.endpoints, cluster.admin.create_token("helpdesk", "operator")[0]
+        ) as helpdesk:
+            helpdesk.rotate_client("chain", "a")
+        cluster.admin.revoke_token("helpdesk")
+        arguments = "token", "revoke", "helpdesk", *["--revoke-clients"] * (not is_rotated)
+        with clusters.unmount_archive(cluster), monkeypatch.context() as patch:
+            patch.setattr("fedkin.client.admin.api.ARCHIVE_TIMEOUT_S", 0)
+            if is_rotated:
+                with pytest.raises(ChangePendingError):
+                    cluster.admin.rotate_client("chain", "a")
+            for _ in range(2):
+                assert "a restore would undo" in run_command(cluster, *arguments, exit_code=1)
+        run_command(cluster, *arguments)
+
+
+SKEWED_CLOCK = """
+import pathlib
+from fedkin.server.operations import audit_log
+get_time_ms = audit_log.get_time_ms
+audit_log.get_time_ms = lambda: get_time_ms() + int(pathlib.Path({path!r}).read_text())
+"""
+
+
+def test_revocation_orders_rotations_whatever_the_clocks_say(tmp_path):
+    (offset_path := tmp_path / "offset_ms").write_text("300000")
+    command = create_patched_command(SKEWED_CLOCK.format(path=str(offset_path)))
+    with LocalCluster(1, node_command=command, archive=None) as cluster:
+        clusters.create_federation(cluster)
+        with AdminClient(
+            cluster.endpoints, cluster.admin.create_token("helpdesk", "operator")[0]
+        ) as helpdesk:
+            cluster.admin.rotate_client("chain", "a")
+            helpdesk.rotate_client("chain", "b")
+            list(cluster.admin.iterate_audit_log())  # It commits their outcomes.
+            clusters.kill_nodes(cluster)  # A process's own ids always rise.
+            offset_path.write_text("0")
+            clusters.start_nodes(cluster)
+            helpdesk.rotate_client("chain", "a")
+            cluster.admin.rotate_client("chain", "b")
+        assert cluster.admin.revoke_token("helpdesk").issued_client_ids == {"chain": ["a"]}
+
+
 @pytest.mark.parametrize("caller", ["alice", "job"])
 @pytest.mark.parametrize("is_archive_failing", [True, False])
 def test_token_can_revoke_itself_or_its_creator(tmp_path, caller, is_archive_failing):

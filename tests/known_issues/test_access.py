@@ -85,14 +85,3 @@ def test_ledger_keeps_an_audit_entry_beside_a_flood_that_no_node_refuses(monkeyp
         assert position in replica.state.audit_log.rows
     replica.database.close()
     check_behavior(1 in replica.state.audit_log.rows, "the entry of the erasure is gone")
-
-
-@mark_known_issue("only the command reads the issued clients from the audit log")
-def test_revocation_by_http_ends_the_issued_client_tokens_or_asks(tmp_path):
-    with LocalCluster(1, archive=None) as cluster:
-        client = rotate_as_operator(cluster, tmp_path / "operator.toml")
-        (token,) = cluster.admin.list_tokens()
-        status = RawClient(cluster, cluster.admin_token).send("DELETE", f"/v1/tokens/{token.token_id}").status
-        check_behavior(
-            status != 204 or client.send("GET").status == 401, "its holder still acts as the client"
-        )

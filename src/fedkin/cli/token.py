@@ -123,23 +123,26 @@ def revoke_token(admin: AdminClient, name: str, federation: str | None, revokes_
     click.echo(f"Revoked {name}")
     for token in descendants:
         click.echo(f"Revoked {token.name}, which {token.created_by} has created")
-    for federation_name, client_ids in issued_client_ids.items():
+    valid_client_ids = {key: client_ids for key, client_ids in issued_client_ids.items() if client_ids}
+    for federation_name, client_ids in valid_client_ids.items():
         click.echo(f"Clients of {federation_name} with a token that it has issued: {' '.join(client_ids)}")
     for federation_name, client_ids in moved_client_ids.items():
         click.echo(
             f"Clients of the moved {federation_name} that it has given a token: {' '.join(client_ids)}"
         )
-    for federation_name, client_ids in issued_client_ids.items() if revokes_clients else ():
+    for federation_name, client_ids in valid_client_ids.items() if revokes_clients else ():
         for client_id in client_ids:
             admin.revoke_client(federation_name, client_id, should_wait=False)
-        admin.wait_for_changes(federation_name)
         click.echo(f"Revoked {describe_client_ids(client_ids)} of {federation_name}")
+    if revokes_clients or (revokes_clients is None and not valid_client_ids):
+        for federation_name in issued_client_ids:  # An earlier command may have failed before this wait.
+            admin.wait_for_changes(federation_name)
     if moved_client_ids and revokes_clients is not False:
         raise click.ClickException(
             f"{name} is revoked, but this cluster cannot end the tokens of a moved federation. Rotate or "
             "revoke those clients in its new cluster, and repeat the command with --keep-clients"
         )
-    if issued_client_ids and revokes_clients is None:
+    if valid_client_ids and revokes_clients is None:
         raise click.ClickException(
             f"{name} is revoked, but its holder may have kept those clients' tokens. Rotate them, or repeat "
             "the command with --revoke-clients, or with --keep-clients if you trust the holder"

@@ -46,6 +46,7 @@ class AuditLog:
 
     def __init__(self, rows: Iterable[AuditRow] = ()) -> None:
         self.rows: dict[int, AuditRow] = {}
+        self.max_entry_id = 0
         self._groups: dict[tuple[str, str], _Group] = {}
         self._federation_bytes = Counter[str]()
         """Of the groups by the federation of their tokens, without the refusals."""
@@ -130,6 +131,7 @@ class AuditLog:
             heapq.heappush(group.entry_ids, row.entry_id)
         self._add_bytes(row.group, len(row.content) - (len(previous.content) if previous else 0))
         self.rows[row.entry_id] = row
+        self.max_entry_id = max(self.max_entry_id, row.entry_id)
 
     def _remove_oldest(self, key: tuple[str, str]) -> int:
         group = self._groups[key]

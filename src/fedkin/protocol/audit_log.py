@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal, TypeAlias
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, json
 
 EntryKind: TypeAlias = Literal["change", "download", "refusal"]
 IDS_PER_MILLISECOND = 4096
@@ -15,7 +15,7 @@ class AuditEntry(Struct, frozen=True, kw_only=True, gc=False):
     """One request, or `request_count` equal ones."""
 
     entry_id: Annotated[int, Meta(ge=0, le=2**62)]
-    """It rises with `time_s`."""
+    """It is at least `IDS_PER_MILLISECOND` for each millisecond of `time_s`, and above all earlier ids."""
     time_s: float
     """Unix time of the first request, on the node that received it."""
     kind: EntryKind
@@ -45,6 +45,10 @@ class AuditEntry(Struct, frozen=True, kw_only=True, gc=False):
         """The latest time that one of its requests can have."""
         window_s = REFUSAL_WINDOW_S if self.kind == "refusal" else REPETITION_WINDOW_S
         return self.time_s + window_s * (self.request_count > 1)
+
+    def has_detail(self, name: str, value: object) -> bool:
+        """Whether the request had this field. `details` can be truncated, and so is not decoded."""
+        return json.encode({name: value}).decode()[1:-1] in self.details
 
 
 class AuditPage(Struct, frozen=True):

@@ -4,13 +4,12 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-import msgspec
-
 from fedkin.client.admin.api import ARCHIVE_TIMEOUT_S, AdminApi, ChangePendingError, create_json_request
 from fedkin.client.http.transport import Request, decode_json
 from fedkin.protocol.archive import PendingChanges
 from fedkin.protocol.audit_log import IDS_PER_MILLISECOND, REFUSAL_WINDOW_S, AuditEntry, AuditPage
-from fedkin.protocol.errors import AuthenticationError, ConflictError, InvalidRequestError, NotFoundError
+from fedkin.protocol.errors import AuthenticationError, ConflictError, NotFoundError
+from fedkin.protocol.issued_clients import list_issued_clients
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.tokens import (
     DEFAULT_LIFETIME_S,
@@ -23,22 +22,18 @@ from fedkin.protocol.tokens import (
 )
 
 _ENDED_STATES = ("revoked", "expired")
-_REFUSAL_CODES = {
-    each.code for each in (AuthenticationError, ConflictError, InvalidRequestError, NotFoundError)
-}
 
 
 class TokenRevocation(NamedTuple):
     descendants: list[TokenInfo]
     """The tokens that were created with the revoked one. They are revoked too."""
     issued_client_ids: dict[str, list[str]]
-    """By federation, the clients whose valid token was issued with any of the revoked tokens."""
+    """By federation, the clients whose valid token was issued with any of the revoked tokens.
+
+    A list is empty if all such tokens have ended. That is complete once `wait_for_changes` returns.
+    """
     moved_client_ids: dict[str, list[str]]
     """The same for federations that have moved. Only their new cluster knows whether a token is valid."""
-
-
-def _is_rotation(entry: AuditEntry) -> bool:
-    return bool(msgspec.json.decode(entry.details or "{}").get("replace"))
 
 
 class TokenApi(AdminApi):
@@ -129,41 +124,23 @@ class TokenApi(AdminApi):
         descendants: list[TokenInfo],
         entries: Iterable[AuditEntry],
     ) -> TokenRevocation:
-        """A client is listed until its revocation, or a rotation by another token. A renewal ends nothing.
-
-        The earlier tokens of the same name count too, since no command can name them.
-        """
-        namesakes = (
-            each for each in tokens if (each.name, each.federation) == (token.name, token.federation)
+        """A node of release 0.5.0 does not name the clients, so this does not rely on its response."""
+        return TokenRevocation(
+            descendants, *list_issued_clients(token, descendants, tokens, entries, self._select_valid_ids)
         )
-        token_ids = {each.token_id for each in (*namesakes, *descendants)}
-        client_ids: dict[tuple[str, str], set[str]] = {}
-        moved_keys = set()
-        for entry in entries:
-            key = entry.federation or "", entry.origin_id
-            if entry.outcome in _REFUSAL_CODES:
-                continue
-            if entry.operation == "change_phase" and '"phase":"moved"' in entry.details:
-                moved_keys.add(key)
-            elif entry.operation == "set_credentials" and entry.token_id in token_ids:
-                client_ids.setdefault(key, set()).update(entry.client_ids)
-            elif entry.operation == "set_credentials" and entry.outcome == "ok" and _is_rotation(entry):
-                client_ids.get(key, set()).difference_update(entry.client_ids)
-        result = TokenRevocation(descendants, {}, {})
-        for (name, origin_id), ids in client_ids.items():
-            status = self.find_phase(name) if ids else None
-            if status and origin_id in ("", status.origin_id) and status.phase != "moved":
-                valid_ids = {each.client_id for each in self.list_clients(name) if each.token_hash}
-                if listed_ids := ids.union(result.issued_client_ids.get(name, ())) & valid_ids:
-                    result.issued_client_ids[name] = sorted(listed_ids)
-            elif ids and (name, origin_id) in moved_keys:
-                result.moved_client_ids[name] = sorted(ids)
-        return result
+
+    def _select_valid_ids(self, federation: str, origin_id: str, client_ids: set[str]) -> set[str] | None:
+        status = self.find_phase(federation)
+        if not status or origin_id not in ("", status.origin_id) or status.phase == "moved":
+            return None
+        return client_ids & {each.client_id for each in self.list_clients(federation) if each.token_hash}
 
     def _revoke_until_complete(self, name: str, token_id: str) -> None:
         deadline = time.monotonic() + ARCHIVE_TIMEOUT_S
         while body := self._fetch_response(Request("DELETE", f"/v1/tokens/{token_id}")).body:
             pending = decode_json(body, PendingChanges)
+            if pending.is_complete:
+                return
             if pending.archive_state != "pending":
                 self.wait_for_stale_reads()
                 return

@@ -111,7 +111,7 @@ class Application:
                 ReplacementRoutes(node),
                 TransferRoutes(node, take_over),
                 ArchiveRoutes(node, take_over),
-                TokenRoutes(node),
+                TokenRoutes(node, self._guard.audit_writer),
                 RenewalRoutes(node, self.admission),
                 self._guard,
                 ResizeRoutes(node.context),

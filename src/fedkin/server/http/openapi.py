@@ -74,7 +74,11 @@ class _Schemas:
 
     def describe_content(self, content_type: Any) -> dict[str, Any]:
         if isinstance(content_type, types.UnionType):
-            options = map(self.describe_content, typing.get_args(content_type))
+            options = (
+                self.describe_content(each)
+                for each in typing.get_args(content_type)
+                if each is not types.NoneType
+            )
             return {media_type: content for option in options for media_type, content in option.items()}
         if content_type is bytes:
             return {
@@ -155,6 +159,8 @@ def _describe_operation(route: Route, handler: Handler, schemas: _Schemas) -> di
             "default": {"$ref": "#/components/responses/Error"},
         },
     }
+    if types.NoneType in typing.get_args(route.response_type):
+        operation["responses"]["204"] = {"description": "Success, with nothing to report."}
     if route.can_be_pending:
         operation["responses"]["202"] = {
             "description": "The change is in effect, but not complete. See `/pending-changes`.",

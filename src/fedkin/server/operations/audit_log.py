@@ -154,9 +154,13 @@ class AuditWriter:
         return opened
 
     def _open_entry(self, entry: AuditEntry, scope: str, window_s: float) -> OpenEntry:
-        """The id's lowest bits are the node's index, so no two nodes choose the same one."""
-        time_ms = get_time_ms()
-        self._last_id = max(self._last_id + _ID_STEP, time_ms * IDS_PER_MILLISECOND)
+        """The id's lowest bits are the node's index, so no two nodes choose the same one.
+
+        It exceeds those in the ledger, so the clocks do not reorder consecutive requests to different nodes.
+        """
+        time_ms, logged_id = get_time_ms(), self._context.state.audit_log.max_entry_id
+        previous_id = max(self._last_id, logged_id - logged_id % _ID_STEP)
+        self._last_id = max(previous_id + _ID_STEP, time_ms * IDS_PER_MILLISECOND)
         entry = replace(entry, entry_id=self._last_id + entry.node_index, time_s=time_ms / 1000)
         return OpenEntry(entry, scope, ends_at=time.monotonic() + window_s)
 

@@ -7,6 +7,7 @@ from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import TokenRecord, TokenRevocationRecord
 from fedkin.ledger.rules.tokens import MAX_FEDERATION_TOKEN_COUNT, MAX_TOKEN_COUNT, find_descendants
 from fedkin.ledger.tokens import Token
+from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import (
     AuthenticationError,
     ConflictError,
@@ -14,19 +15,22 @@ from fedkin.protocol.errors import (
     NotFoundError,
     PermissionDeniedError,
 )
+from fedkin.protocol.issued_clients import ClientIds, list_issued_clients
 from fedkin.protocol.messages import ArchiveState
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.tokens import ADMIN_TOKEN_NAME, TokenInfo, TokenRequest
 from fedkin.server.operations.admin import AdminService
+from fedkin.server.operations.audit_log import AuditWriter
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_time_ms, has_archive
 from fedkin.server.state.principals import Principal, get_token_state
 
 
 class TokenService:
-    def __init__(self, context: NodeContext, admin: AdminService) -> None:
+    def __init__(self, context: NodeContext, admin: AdminService, audit_writer: AuditWriter) -> None:
         self._context = context
         self._admin = admin
+        self._audit_writer = audit_writer
 
     async def create_token(self, principal: Principal, request: TokenRequest) -> TokenInfo:
         validate_name("name", request.name)
@@ -83,24 +87,41 @@ class TokenService:
     async def list_tokens(self, principal: Principal) -> list[TokenInfo]:
         return [self._describe_token(each) for each in await self._read_tokens(principal)]
 
-    async def revoke_token(self, principal: Principal, token_id: str) -> list[str]:
-        """Return the hashes of the token and its descendants.
+    async def revoke_token(self, principal: Principal, token_id: str) -> list[Token]:
+        """Return the token and its descendants.
 
         The revocation is complete once it is archived, and known to all nodes.
         """
         tokens = [each for each in await self._read_tokens(principal) if each.token_id == token_id]
         if not tokens:
             raise NotFoundError(f"no token has the token_id {token_id[:80]!r}")
-        return [each.token_hash for each in await self._revoke_lineage(tokens[0])]
+        return await self._revoke_lineage(tokens[0])
 
-    async def wait_until_archived(self, token_hashes: list[str], timeout_s: float) -> ArchiveState:
+    async def list_issued_clients(
+        self, principal: Principal, lineage: list[Token]
+    ) -> tuple[ClientIds, ClientIds]:
+        """`lineage` is the result of `revoke_token`."""
+        await self._audit_writer.flush_entries()
+        state = self._context.state
+        token, *descendants = (each.get_info() for each in lineage)
+        tokens = [each.get_info() for each in state.cluster.tokens.values()]
+        rows = list(state.audit_log.rows.values())
+
+        def decode_entries() -> list[AuditEntry]:
+            entries = (row.decode_entry() for row in sorted(rows, key=lambda row: row.entry_id))
+            return [each for each in entries if principal.can_see_origin(each.federation, each.origin_id)]
+
+        entries = await asyncio.to_thread(decode_entries)
+        return list_issued_clients(token, descendants, tokens, entries, self._select_valid_ids)
+
+    async def wait_until_archived(self, lineage: list[Token], timeout_s: float) -> ArchiveState:
         """Return the state of a committed revocation."""
         context = self._context
         if not has_archive(context.config, context.state):
             return "none"
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                for token_hash in token_hashes:
+                for token_hash in (each.token_hash for each in lineage):
                     while (token := context.state.cluster.tokens.get(token_hash)) and not token.archive_id:
                         await context.ledger.wait_for_position(context.state.cluster.position + 1)
                 return "archived"
@@ -123,6 +144,16 @@ class TokenService:
             if not records:
                 return lineage
             await asyncio.gather(*map(context.ledger.commit, records))
+
+    def _select_valid_ids(self, name: str, origin_id: str, client_ids: set[str]) -> set[str] | None:
+        federation = self._context.state.federations.get(name)
+        if (
+            not federation
+            or origin_id not in ("", federation.lifecycle.origin_id)
+            or federation.lifecycle.phase == "moved"
+        ):
+            return None
+        return {each for each in client_ids if federation.get_credential(each).token_hash}
 
     def _describe_token(self, token: Token) -> TokenInfo:
         return token.get_info(get_token_state(self._context.state, token))
