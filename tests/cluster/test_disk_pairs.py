@@ -26,7 +26,7 @@ from tests.server.test_resize import hold_step
 
 PAIRS_PER_KIND = 2
 DECISION_TIMEOUT_S = 15
-"""A pair may also wait forever. Every outcome is checked, so a slow start only checks less."""
+"""An invalid pair may also wait forever. Every outcome is checked, so a slow start only checks less."""
 SIZE = 100
 
 
@@ -131,11 +131,17 @@ class Machines:
         shutil.copytree(files.directory, directory, ignore=shutil.ignore_patterns("data"))
         expected_files = read_files(data_path := shutil.copytree(disk.directory / "data", directory / "data"))
         process = start_node(self.resources, directory / "node.toml")
-        deadline = time.monotonic() + DECISION_TIMEOUT_S
+        is_member = files.config.member.first_generation in [
+            member.first_generation
+            for member in self.list_configs()[0].members[files.config.node_index :][:1]
+        ]
+        is_valid = is_member and is_own_disk(disk, files)
+        deadline = time.monotonic() + (TIMEOUT_S if is_valid else DECISION_TIMEOUT_S)
         while not (is_serving := answers_probe(files.config, "/servingz")) and process.return_code is None:
             if time.monotonic() > deadline:
                 break
             time.sleep(0.1)
+        assert is_serving or not is_valid, f"{disk.directory} with {files.directory} does not serve"
         if is_serving:
             self.check_answers(files.config)
             self.sync_clients(files.config)
@@ -143,10 +149,6 @@ class Machines:
                 self.check_answers(config)
         return_code = process.return_code
         process.kill()
-        is_member = files.config.member.first_generation in [
-            member.first_generation
-            for member in self.list_configs()[0].members[files.config.node_index :][:1]
-        ]
         if not is_serving and not is_own_disk(disk, files):
             assert read_files(data_path) == expected_files
         elif is_member:
@@ -212,4 +214,4 @@ def test_saved_disk_with_a_saved_file_gives_right_answers_or_stays_unchanged(tmp
             machines.wait_until_ready()
         for config in machines.list_configs():
             machines.check_answers(config)
-        assert 1 in outcomes
+        assert {"serves", 1} <= set(outcomes)
