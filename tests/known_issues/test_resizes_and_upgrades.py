@@ -7,7 +7,6 @@ from fedkin import Client
 from fedkin.ledger.history import transfer
 from fedkin.protocol.errors import FedkinError, UnavailableError
 from fedkin.testing import LocalCluster
-from fedkin.testing.local_cluster import NodeStartError
 from fedkin.testing.node_process import wait_until
 from tests.compatibility.test_history_conversion import extract_ledger
 from tests.http.raw_client import create_parameters
@@ -19,13 +18,6 @@ from tests.server.test_grid import NODE_COMMAND, TIMEOUT_S, Fleet, get_node_stat
 
 def is_voting(cluster, index):
     return cluster._fetch_page(index, "/servingz") and get_node_status(cluster, index).state == "repairing"
-
-
-def becomes_ready(cluster, index, timeout_s):
-    with contextlib.suppress(NodeStartError):
-        cluster.wait_until_ready([index], timeout_s)
-        return True
-    return False
 
 
 @mark_known_issue("more than a minority of the nodes has failed at once, and no disk has the bytes")
@@ -41,17 +33,6 @@ def test_disks_that_are_replaced_before_the_previous_node_is_ready_lose_no_uploa
         reports = fleet.list_reports()
         assert reports
         check_behavior(all(each.is_readable for each in reports), "uploads are lost")
-
-
-@mark_known_issue("an empty disk has only node.toml, which no node rewrites")
-def test_node_with_an_empty_disk_and_its_file_from_before_a_resize_rejoins(tmp_path):
-    with LocalCluster(1, directory=tmp_path) as cluster:
-        content = (path := tmp_path / "node-0/node.toml").read_bytes()
-        cluster.resize(3)
-        cluster.wipe_node(0)
-        path.write_bytes(content)
-        cluster.start_node(0, wait=False)
-        check_behavior(becomes_ready(cluster, 0, TIMEOUT_S), "the node exits")
 
 
 @mark_known_issue("a client learns addresses only from those that it knows")

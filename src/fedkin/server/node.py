@@ -166,7 +166,7 @@ class Node:
         self.archive = ArchiveService(context, self._replica_check)
         self.usage = UsageReport(context, self.storage)
         self._resize = ResizeDriver(context, self.logs, self.conversion, self._catch_up)
-        self._generation_check = GenerationCheck(context)
+        self._generation_check = GenerationCheck(context, self.logs)
         self.is_stopping = False
         self._link_check = LinkCheck(config.node_index, config.node_count)
         self.certificates = CertificateFiles(config)
@@ -212,6 +212,7 @@ class Node:
                 start_task("disk_space", monitor_disk_space, context)
                 await context.peers.start()
                 start_task("generation", self._generation_check.run)
+                await self._generation_check.wait_for_members()
                 tasks.create_task(self.logs.run())
                 start_task("last_copies", offer_last_copies, context, self.logs.may_have_last_copies)
                 await self.logs.wait_until_joined()

@@ -3,13 +3,13 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 
 import structlog
 from msgspec.structs import replace
 
-from fedkin.cluster.config import NodeConfig
+from fedkin.cluster.config import Member, NodeConfig
 from fedkin.cluster.generations import (
     derive_config,
     get_inactive_members,
@@ -107,6 +107,11 @@ class LogChain:
         return self.memberships.get(self._cluster.configuration.generation)
 
     @property
+    def has_empty_disk(self) -> bool:
+        """Whether the node has no ledger, and neither a member of a log nor a bootstrap."""
+        return not self._cluster.position and self.memberships[self._config.generation].is_rejoining
+
+    @property
     def _cluster(self) -> ClusterState:
         return self._replica.state.cluster
 
@@ -150,6 +155,19 @@ class LogChain:
             self._linked_step = step
             self._peers.set_members(list_linked_members(self._config, cluster), cluster.node_count)
             self._peers.set_inactive_members(*get_inactive_members(self._config, cluster))
+
+    def link_later_members(self, generation: int, members: Sequence[Member]) -> None:
+        """Link to the machines of a generation that neither node.toml nor the ledger has, to get a snapshot.
+
+        A disk with data gains no node index: with a quorum of its own generation, it exits unchanged.
+        """
+        config, peers = self._config, self._peers
+        generations = [each.first_generation for each in members[config.node_index :][:1]]
+        is_later = generation > max(config.generation, self._cluster.last_generation)
+        if is_later and generations == [config.member.first_generation]:
+            known = peers.members[: peers.linked_count]
+            linked = [*members, *known[len(members) :]]
+            peers.set_members(linked if self.has_empty_disk else linked[: len(known)], peers.node_count)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -287,6 +305,8 @@ class LogChain:
             # Its vote may be needed before any peer can export a snapshot.
             has_member = config.node_count > 1 and self.memberships[config.generation].has_member
             return [replace(config.configuration, generation=config.generation)] if has_member else []
+        if self.has_empty_disk and self._peers.linked_count > config.node_count:
+            return []  # See `link_later_members`.
         founder_ids = cluster.resize.founder_ids if cluster.resize else {}
         return [
             each

@@ -1,7 +1,7 @@
 """Stops a node whose log has been sealed without it. See journal/bugs/restored-node-splits-grown-cluster.md.
 
 Old disks with old node.toml files can be a quorum of an earlier generation. They know no later machine, so
-the later ones tell them.
+the later ones tell them. A node without such a quorum gets the present members instead, and rejoins.
 """
 
 import asyncio
@@ -9,8 +9,10 @@ from contextlib import suppress
 
 import msgspec
 
+from fedkin.cluster.membership.log_chain import LogChain
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, RECONNECT_TICK_COUNT, Peers
 from fedkin.protocol.errors import ConfigurationError, UnavailableError
+from fedkin.protocol.members import Member
 from fedkin.server.state.context import NodeContext
 
 _LISTENING_TICK_COUNT = RECONNECT_TICK_COUNT + 5
@@ -23,13 +25,22 @@ class AnnounceGeneration(msgspec.Struct, frozen=True):
     node_index: int
 
 
+class AnnounceMembers(msgspec.Struct, frozen=True):
+    """From a node that serves in a quorum."""
+
+    generation: int
+    members: tuple[Member, ...]
+
+
 class GenerationCheck:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, logs: LogChain) -> None:
         self._context = context
+        self._logs = logs
         self._announced_peer = 0, 0
         self._tick_count = 0
         self._is_new_ledger = not context.state.cluster.position
         context.peers.register(AnnounceGeneration, self._handle_announcement)
+        context.peers.register(AnnounceMembers, self._handle_members)
 
     async def run(self) -> None:
         """Announce this node's generation to each peer with an earlier one. Call it after `Peers.start`."""
@@ -39,8 +50,19 @@ class GenerationCheck:
             for index, status in peers.get_statuses().items():
                 if status.generation < request.generation:
                     peers.start_call(index, request, bool)
+                    if peers.local_status.has_quorum:
+                        current = self._context.state.cluster.configuration
+                        peers.start_call(index, AnnounceMembers(current.generation, current.members), bool)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             self._tick_count += 1
+
+    async def wait_for_members(self) -> None:
+        """A single node with an empty disk cannot start, unless nodes that a resize has added connect."""
+        peers = self._context.peers
+        while (
+            self._logs.has_empty_disk and peers.linked_count == 1 and self._tick_count < _LISTENING_TICK_COUNT
+        ):
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def verify_repeatedly(self) -> None:
         while True:
@@ -85,6 +107,10 @@ class GenerationCheck:
         self, request: AnnounceGeneration, buffers: object
     ) -> tuple[bool, tuple[()]]:
         self._announced_peer = max(self._announced_peer, (request.generation, request.node_index))
+        return True, ()
+
+    async def _handle_members(self, request: AnnounceMembers, buffers: object) -> tuple[bool, tuple[()]]:
+        self._logs.link_later_members(request.generation, request.members)
         return True, ()
 
 
