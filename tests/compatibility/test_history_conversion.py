@@ -20,8 +20,9 @@ from fedkin.migrations.database import history_conversion as conversion
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.schema import TensorSpec, compute_digest
 from tests.ledger.records import LedgerDriver, create_blend
-from tests.ledger.stored_history import run_maintenance
+from tests.ledger.stored_history import copy_history, run_maintenance
 from tests.ledger.test_database_damage import flip_last_bit
+from tests.ledger.test_history_gap import install_snapshot
 from tests.ledger.test_replica import list_retained_ids, open_replica
 
 
@@ -93,6 +94,42 @@ async def test_damaged_row_is_converted_to_a_range_that_needs_repair(tmp_path):
         run_maintenance(replica)
     (piece,) = replica.database.history.store.list_damaged_pieces()
     assert piece.first_key == piece.last_key == damaged.upload_id
+
+
+async def test_snapshot_keeps_no_unconverted_row_of_an_abandoned_history(tmp_path):
+    """The receiver's rows after the last common time mark have other sequences and versions."""
+    (tmp_path / "sender").mkdir()
+    sender = open_replica(extract_ledger("0.4.0", tmp_path / "sender"), 1)
+    sender.machine.apply(sender.state.cluster.position + 1, records.IncarnationRecord(1, 0, 0))
+    await sender.write_checkpoint()
+    run_maintenance(sender)
+    mark, path = sender.state.cluster.time_marks[-1], extract_ledger("0.4.0", tmp_path)
+    uploads = read_rows(path, f"uploads {CURRENT}", Upload)
+    upload = next(each for each in uploads if each.upload_id > mark.upload_id)
+    model = next(
+        each for each in read_rows(path, f"models {CURRENT}", Model) if each.round_id > mark.position
+    )
+    with contextlib.closing(sqlite3.connect(path)) as connection, connection:
+        query = "UPDATE uploads SET sequence = 1000, data = ? WHERE upload_id = ?"
+        connection.execute(query, (encode_row(replace(upload, sequence=1000)), upload.upload_id))
+        query = (
+            "UPDATE models SET version = 1000, data = ? WHERE (federation, client_id, version) = (?, ?, ?)"
+        )
+        key = model.federation, model.client_id
+        connection.execute(query, (encode_row(replace(model, version=1000)), *key, model.version))
+
+    receiver = open_replica(path, 1)
+    await install_snapshot(sender, receiver, tmp_path / "export")
+    await copy_history(sender, receiver, tmp_path / "export")
+    for _ in range(2):  # Before and after the conversion.
+        receiver.database.close()
+        history = (receiver := open_replica(path, 1)).database.history
+        assert history.find_upload(upload.federation, upload.client_id, 1000) is None
+        assert history.find_uploads([each.upload_id for each in uploads]) == sorted(
+            uploads, key=lambda each: each.upload_id
+        )
+        assert history.list_models(*key, 1000, 100) == sender.database.history.list_models(*key, 1000, 100)
+        run_maintenance(receiver)
 
 
 async def test_latest_upload_whose_row_an_earlier_release_lost_is_retained_again(tmp_path):

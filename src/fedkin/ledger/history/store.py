@@ -15,7 +15,7 @@ from fedkin.ledger.history.journal import Journal, append_chunks, decode_journal
 from fedkin.ledger.history.piece import DamagedPieceError, Piece, PieceInfo
 from fedkin.ledger.history.piece_writer import create_piece_name, get_expiry_keys, write_piece
 from fedkin.ledger.history.policy import Policy
-from fedkin.ledger.history.rows import Batch, Integers, Rows, Table
+from fedkin.ledger.history.rows import MAX_KEY, Batch, Integers, Rows, Table
 from fedkin.ledger.history.sources import Source
 from fedkin.ledger.history.tail import Chunk, ChunkSource, add_chunk
 from fedkin.ledger.history.update import HistoryUpdate
@@ -34,6 +34,8 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
     """The progress of `EarlierHistory`, or None if there is none."""
     position: int | None = None
     """Of the state, from the first checkpoint on. It reveals a copy with pages of different times."""
+    last_earlier_keys: tuple[int, int] = (MAX_KEY, MAX_KEY)
+    """The upload id and the position above which a snapshot has dropped the rows of `EarlierHistory`."""
 
 
 class ManifestEdit(NamedTuple):
@@ -92,6 +94,7 @@ class Change:
     directory: Path
     view: View
     unconverted_rows: tuple[int, int] | None
+    last_earlier_keys: tuple[int, int]
     has_gap: bool
     added: list[Piece] = field(default_factory=list)
     removed: list[Piece] = field(default_factory=list)
@@ -186,8 +189,9 @@ class HistoryStore:
         with self._change_lock:
             create_directory(self.directory)
             with self._write_lock:
+                view, manifest = self.view, self.view.manifest
                 change = Change(
-                    self.directory, self.view, self.view.manifest.unconverted_rows, self.view.has_gap
+                    self.directory, view, manifest.unconverted_rows, manifest.last_earlier_keys, view.has_gap
                 )
                 self._frozen_chunk_count = len(self.view.chunks)
             try:
@@ -265,8 +269,9 @@ class HistoryStore:
                 obsolete_names.add(view.earlier_history.path.name)
                 _logger.info("history_converted")
             piece_sum = view.manifest.piece_sum ^ _sum_pieces([*added, *removed])
+            position = change.position or view.manifest.position
             manifest = Manifest(
-                journal, piece_sum, change.unconverted_rows, change.position or view.manifest.position
+                journal, piece_sum, change.unconverted_rows, position, change.last_earlier_keys
             )
             commit_edit(ManifestEdit(manifest, added, [each.name for each in removed]))
             self.view = replace(

@@ -74,6 +74,8 @@ def import_retained_uploads(
 
     with store.open_change(commit_snapshot) as change:
         change.has_gap, change.position = True, position
+        upload_id, last_position = change.last_earlier_keys
+        change.last_earlier_keys = min(upload_id, kept.last_upload_id), min(last_position, kept.last_position)
         batches = (decode_block(UPLOADS.dtype, each) for each in blocks)
         for _, group in itertools.groupby(batches, lambda batch: int(batch.rows["federation_id"][0])):
             for first in group:  # A piece's offsets have 32 bits.

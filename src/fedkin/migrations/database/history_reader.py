@@ -53,6 +53,8 @@ class LegacyFile:
 
         SQLite releases the GIL for each result, which is slow beside a busy event loop, so rows are joined.
         """
+        last_upload_id, last_position = view.manifest.last_earlier_keys
+        last_key = last_position if table is MODELS else last_upload_id
         expiry = "coalesce(CAST(expired_position AS INTEGER), '')" if table is UPLOADS else "''"
         source = f"{table.name} WHERE {condition}"
         query = f"SELECT group_concat(rowid || ':' || {expiry} || ':' || hex(data)) FROM {source}"
@@ -74,7 +76,8 @@ class LegacyFile:
                     if (federation_id := self.find_federation_id(view, name)) is not None:
                         damaged_keys.append((federation_id, key))
                 continue
-            if (federation_id := self.find_federation_id(view, row.federation)) is not None:
+            federation_id = self.find_federation_id(view, row.federation)
+            if federation_id is not None and getattr(row, table.key) <= last_key:
                 rows.append(normalize_model_digest(row) if table is MODELS else normalize_upload_digest(row))
                 federation_ids.append(federation_id)
                 expiry_keys.append(int(expiry_key or self.position))
@@ -85,9 +88,8 @@ class LegacyFile:
     def find_federation_id(self, view: View, name: str) -> int | None:
         """Return None if the file's rows of this name belong to a deleted federation."""
         federation_id = view.federation_ids.get(name)
-        is_current = (
-            federation_id is not None and view.policies[federation_id].import_position <= self.position
-        )
+        position = min(self.position, view.manifest.last_earlier_keys[1])
+        is_current = federation_id is not None and view.policies[federation_id].import_position <= position
         return federation_id if is_current else None
 
     @contextmanager
