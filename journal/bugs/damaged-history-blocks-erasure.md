@@ -6,9 +6,12 @@
 
 **Cause.** An erasure reads the receipts to find the client's uploads that current models have as inputs.
 
-**Fix.** If all nodes are reachable and none is repaired, each superseded input in the range of a damaged file counts as the client's. Those models are rebuilt, which their unreadable lineages need anyway.
+**Fix.** If all nodes are reachable and none is repaired, each model with a superseded input in the range of a damaged file is rebuilt, which its unreadable lineage needs anyway.
+
+**Regression.** The first fix listed those inputs as the client's, and the ledger accepts no model with such an input. After a passing read error, a rollback made one of them another client's latest upload,
+and its neighbors got no model. An independent tester (a model) of the changes found that. They are now in an `ErasedInputsRecord` of the same entry, which only marks the current models.
 
 **Open.** The purge still fails, and the status says so: without the receipts, a sweep cannot tell the erased fragments from other clients' retained ones. Dropping the damaged rows would delete those, and turn a
 passing read error into `expired`. That needs a statement by the operator and a replicated gap, which was not built.
 
-**Test.** `test_damaged_history_of_a_single_node_blocks_no_erasure`.
+**Tests.** `test_damaged_history_of_a_single_node_blocks_no_erasure` and `test_erasure_beside_unreadable_receipts_keeps_the_uploads_of_other_clients_usable`.

@@ -14,10 +14,11 @@ from fedkin.ledger.history.piece import DamagedPieceError
 from fedkin.ledger.history.store import View
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
-from tests.http.raw_client import RawClient, create_parameters
+from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.ledger.stored_history import SEAL_EVERY_ROW, count_models, count_uploads, flip_bit, run_maintenance
 from tests.ledger.test_database_damage import create_replica
 from tests.ledger.test_replica import open_replica
+from tests.server.test_invalidation import wait_for_response
 from tests.server.test_side_failures import sync_model
 
 
@@ -151,3 +152,37 @@ async def test_snapshot_splits_the_retained_receipts_into_pieces_of_bounded_size
     assert max(each.info.row_count for each in receiver.database.history.store.view.list_pieces()) == 4
     upload_ids = range(1, sender.state.cluster.last_upload_id + 1)
     assert receiver.find_uploads(upload_ids) == sender.find_uploads(upload_ids)
+
+
+def test_erasure_beside_unreadable_receipts_keeps_the_uploads_of_other_clients_usable():
+    """The rollback makes an upload the latest again whose receipt was unreadable during the erasure."""
+    with LocalCluster(1, node_command=[sys.executable, "-c", SEAL_EVERY_ROW]) as cluster:
+        cluster.create_federation("f", create_parameters(size=10), weighting_rule="fedamp")
+        erased, neighbor, client = (RawClient.enroll(cluster, "f", name) for name in "abc")
+        body = create_body(1, 10)
+        for each in (erased, neighbor, client):
+            wait_for_response(each, "PUT", "/uploads/1?return=model", body)
+        round_id = wait_for_response(client, "PUT", "/uploads/1", body).json["round_id"]
+        wait_for_response(neighbor, "PUT", "/uploads/2?return=model", body)
+        directory = cluster.get_data_directory(0) / "ledger-history"
+        wait_until(lambda: count_models(directory.with_name("ledger.sqlite")) == 4, "it has a checkpoint")
+        wait_until(lambda: not any(directory.glob("*.journal")), "it has sealed its rows")
+
+        def restart_with_flipped_bits():
+            cluster.kill_node(0)
+            for path in paths:
+                flip_bit(path, 100)
+            cluster.start_node(0, wait=False)
+            wait_until(lambda: cluster._fetch_page(0, "/servingz"), "the node serves", 120)
+
+        paths = list(directory.glob("*.uploads"))
+        restart_with_flipped_bits()
+        admin = RawClient(cluster, cluster.admin_token, erased.prefix)
+        assert wait_for_response(admin, "DELETE", "/data?confirm=a").json == ["b", "c"]
+        restart_with_flipped_bits()
+
+        cluster.admin.rollback_federation("f", to_round=round_id, confirm="f")
+        wait_for_response(client, "GET", "/model")
+        wait_for_response(client, "PUT", "/uploads/2?return=model", body)
+        lineage = client.send("GET", f"/models/{client.send('GET').json['version']}/lineage").json["lineage"]
+        assert [(each["client_id"], each["sequence"]) for each in lineage] == [("c", 2), ("b", 1)]

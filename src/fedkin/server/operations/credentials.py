@@ -13,6 +13,7 @@ from fedkin.ledger.history.rows import UPLOADS
 from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
+    ErasedInputsRecord,
     ErasureRecord,
     HistoryKey,
     Record,
@@ -133,10 +134,11 @@ class CredentialService:
             generation, sequence = generation + 1, client.highest_sequence
         with report_partial_change():
             while True:
-                upload_ids = await self._list_input_ids(federation, client)
+                upload_ids, others = await self._find_inputs(federation, history, client)
                 try:
                     await self._admin.commit_record(
-                        ErasureRecord(name, client_id, generation, upload_ids, get_time_ms(), False, history)
+                        ErasureRecord(name, client_id, generation, upload_ids, get_time_ms(), False, history),
+                        *others,
                     )
                 except UnavailableError:
                     if not is_revoked_concurrently():
@@ -221,7 +223,8 @@ class CredentialService:
         records: list[Record] = []
         generation, upload_ids = change.expected_generation, []
         if generation:
-            upload_ids = await self._list_input_ids(federation, federation.clients[change.client_id])
+            client = federation.clients[change.client_id]
+            upload_ids, records = await self._find_inputs(federation, history, client)
         else:
             records.append(_create_credential_record(federation, history, [replace(change, token_hash=None)]))
             generation = 1
@@ -242,9 +245,12 @@ class CredentialService:
         ]
         await self._admin.commit_record(*records)
 
-    async def _list_input_ids(self, federation: Federation, client: Client) -> list[int]:
-        """Return the `upload_ids` of the client's `ErasureRecord`."""
+    async def _find_inputs(
+        self, federation: Federation, history: HistoryKey, client: Client
+    ) -> tuple[list[int], list[Record]]:
+        """Return the `upload_ids` of the client's `ErasureRecord`, and the other records of its entry."""
         replica, upload_ids = self._context.replica, []
+        records: list[Record] = []
         if client.highest_sequence > client.erased_sequence:
             await replica.sync_history()
             try:
@@ -258,17 +264,19 @@ class CredentialService:
                     each.is_repaired for each in statuses.values()
                 ):
                     raise
-                upload_ids = await self._list_possible_ids(federation, client)
+                upload_ids, unknown_ids = await self._split_input_ids(federation, client)
+                # Their models are rebuilt, but they stay valid inputs, since they may be other clients'.
+                records.append(ErasedInputsRecord(federation.name, unknown_ids, history))
         # The client is revoked, and no new model takes its uploads, or the federation is suspended, and a new
         # model takes only its latest one.
         input_ids: set[int] = set()
         for start in range(0, len(federation.clients), _CLIENTS_PER_STEP):
             input_ids |= find_current_inputs(federation, upload_ids[:-1], start, start + _CLIENTS_PER_STEP)
             await asyncio.sleep(0)
-        return sorted(input_ids) + upload_ids[-1:]
+        return sorted(input_ids) + upload_ids[-1:], records
 
-    async def _list_possible_ids(self, federation: Federation, client: Client) -> list[int]:
-        """No node can read some receipts, so every superseded input among them counts as the client's."""
+    async def _split_input_ids(self, federation: Federation, client: Client) -> tuple[list[int], list[int]]:
+        """Return the client's inputs of current models, and the superseded ones with unreadable receipts."""
         history, table = self._context.replica.database.history, federation.table
         rows = table.columns[: table.client_count]
         input_ids = np.append(table.list_neighbor_ids(0, len(rows))[0], rows["model"]["own_upload_id"])
@@ -285,7 +293,7 @@ class CredentialService:
             for each in (*uploads, client.upload)
             if each and each.client_id == client.client_id
         ]
-        return [*input_ids[is_unreadable].tolist(), *own_ids]
+        return own_ids, input_ids[is_unreadable].tolist()
 
     def list_dependent_ids(self, name: str) -> list[str]:
         federation = self._context.registry.get_runtime(name).federation
