@@ -124,3 +124,16 @@ def test_restore_in_place_is_recognized_without_generations(
     assert not read_copy_id(original)
     shutil.copytree(tmp_path / "copy", original, dirs_exist_ok=True)
     assert get_copy_time_s(read_copy_id(original)) == math.inf
+
+
+def test_marker_without_generations_stays_valid_for_and_after_the_previous_release(
+    without_birth_times, tmp_path, monkeypatch
+):
+    """Release 0.5.0 writes and expects the inode number with the time 0."""
+    monkeypatch.setattr(fcntl, "ioctl", Mock(side_effect=OSError(errno.ENOTTY, "as on NFS")))
+    write_marker(tmp_path)
+    path = tmp_path / "disk-marker.1"
+    assert path.read_bytes() == b"13 0.000000000\n"
+    path.unlink()
+    path.write_bytes(b"13 0.000000000\n")
+    assert not read_copy_id(tmp_path)

@@ -13,6 +13,7 @@ import os
 import struct
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,7 +23,8 @@ from fedkin.protocol.files import sync_directory, sync_path
 _MARKER_NAME = "disk-marker.1"
 """The 1 is the format version."""
 _STAMP_NAMES = ("disk-marker.a", "disk-marker.b")
-"""Without birth times and generations, as on NFS, the marker holds the change time of one of these files."""
+_STAMP_TIME_NAME = "disk-marker.time"
+"""Without birth times and generations, as on NFS, it holds the change time of one of `_STAMP_NAMES`."""
 _UNKNOWN_TIME = b" 0.000000000\n"
 _AT_FDCWD = -100
 _STATX_INO_AND_BTIME = 0x100 | 0x800
@@ -44,9 +46,10 @@ def read_copy_id(data_path: Path) -> str:
     try:
         with _marker_lock:
             identity, content = _read_identity(path), _read_marker(path)
-            if identity.endswith(_UNKNOWN_TIME):
-                stamped = [_add_change_time(identity, data_path / name) for name in _STAMP_NAMES]
-                identity = content if content in stamped else max(stamped)
+            if identity.endswith(_UNKNOWN_TIME) and (time_path := data_path / _STAMP_TIME_NAME).exists():
+                change_times = [_read_change_time(data_path / name) for name in _STAMP_NAMES]
+                if content != identity or _read_marker(time_path) not in change_times:
+                    return (identity.partition(b" ")[0] + max(change_times)).decode().strip()
     except FileNotFoundError:
         return ""
     except OSError as error:
@@ -70,36 +73,38 @@ def get_copy_time_s(copy_id: str) -> float:
 def write_marker(data_path: Path) -> None:
     """From now on `data_path` is no copy. Raises `OSError`."""
     with _marker_lock:
-        _replace_marker(data_path / _MARKER_NAME)
+        if _replace_file(data_path / _MARKER_NAME, _read_identity).endswith(_UNKNOWN_TIME):
+            _replace_file(data_path / _STAMP_TIME_NAME, lambda _: _renew_stamp(data_path))
 
 
-def _replace_marker(path: Path) -> None:
+def _replace_file(path: Path, create_content: Callable[[Path], bytes]) -> bytes:
+    """`create_content` gets the path of the new file. Return the content."""
     new_path = path.with_suffix(".new")
     # rsync compares modification times in whole seconds.
     modified_at_s = max(time.time(), path.stat().st_mtime + 1 if path.exists() else 0)
     with new_path.open("wb") as file:
-        identity = _read_identity(new_path)
-        file.write(_renew_stamp(identity, path) if identity.endswith(_UNKNOWN_TIME) else identity)
+        file.write(content := create_content(new_path))
         file.flush()
         os.utime(file.fileno(), (modified_at_s, modified_at_s))
         os.fsync(file.fileno())
     new_path.replace(path)
     new_path.touch()  # A file that vanishes would fail a copy of the running node's directory.
     sync_directory(path.parent)
+    return content
 
 
-def _renew_stamp(identity: bytes, path: Path) -> bytes:
-    """Change the file that the marker at `path` does not refer to, so that it stays valid in a crash."""
-    first, second = (path.with_name(name) for name in _STAMP_NAMES)
-    is_first_used = path.exists() and _read_marker(path).endswith(_add_change_time(b"", first))
+def _renew_stamp(data_path: Path) -> bytes:
+    """Change the file whose time is not the saved one, so that the saved one stays valid in a crash."""
+    path, first, second = (data_path / name for name in (_STAMP_TIME_NAME, *_STAMP_NAMES))
+    is_first_used = path.exists() and _read_marker(path) == _read_change_time(first)
     (stamp_path := second if is_first_used else first).touch()
     sync_path(stamp_path)
-    return _add_change_time(identity, stamp_path)
+    return _read_change_time(stamp_path)
 
 
-def _add_change_time(identity: bytes, stamp_path: Path) -> bytes:
-    change_time_ns = stamp_path.stat().st_ctime_ns if stamp_path.exists() else 0
-    return b"%s 0.%09d\n" % (identity.partition(b" ")[0], change_time_ns)
+def _read_change_time(stamp_path: Path) -> bytes:
+    """Return it as the fraction of the time 0, which `get_copy_time_s` takes as unknown."""
+    return b" 0.%09d\n" % (stamp_path.stat().st_ctime_ns if stamp_path.exists() else 0)
 
 
 def _read_marker(path: Path) -> bytes:
