@@ -221,7 +221,7 @@ class CredentialService:
     ) -> None:
         """One entry erases the client and sets its later credential, so no interruption separates them."""
         records: list[Record] = []
-        generation, upload_ids = change.expected_generation, []
+        generation, upload_ids = change.expected_generation, list[int]()
         if generation:
             client = federation.clients[change.client_id]
             upload_ids, records = await self._find_inputs(federation, history, client)
