@@ -20,12 +20,4 @@
 
 Longer gaps that had ended still lowered the order, since the schedule had changed the statistics of zeros for good. The statistics are now those of 0.5.0 again, and a schedule only exempts its own runs while it holds.
 It ends when most of its empty weekdays have sales, so one stray sale or a missed selling day no longer ends it (`test_schedule_of_one_weekday_outlasts_an_unusual_week`).
-
-| Order / demand, five products | 0.5.0 | Before | Now |
-|---|---|---|---|
-| A week after 4 weeks with gaps of 5 days | 0.98 | 0.74 | 0.98 |
-| Two weeks after 12 weeks with gaps of 6 days | 0.80 | 0.84 | 1.01 |
-| A schedule of 5 weeks that holds | 3.49 | 1.00 | 1.00 |
-| A schedule with a stray sale | 2.84 | 1.22 | 1.05 |
-| A schedule with a closed selling day | 5.28 | 1.36 | 0.98 |
-| A week after 8 weeks with gaps of 3 days | 0.73 | 0.72 | 0.72 |
+[A later fix](changed-schedule-keeps-old-weekdays.md) has the present rules.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedkin.forecast.availability import ZeroRuns
 from fedkin.forecast.features import FeatureTable
 from fedkin.forecast.local_effects import MONTH
 from fedkin.forecast.model import forecast_demand
@@ -28,6 +29,43 @@ def test_product_that_has_moved_to_one_weekday_is_forecast_on_that_weekday(day_c
     means[-7 - day_count :, :2] *= 3 * (np.arange(207)[-7 - day_count :, None] % 7 == 3)
     forecast = forecast_demand(INITIAL_PARAMETERS, FeatureTable(create_history(means[:200], 0)), 7)
     np.testing.assert_allclose(forecast[:, :2], means[200:, :2], rtol=0.3, atol=3)
+
+
+@pytest.mark.parametrize(
+    ("earlier_weekdays", "later_weekdays", "day_count", "closed_age"),
+    [
+        (range(7), [1, 4], 45, None),
+        (range(7), [0, 2, 4], 23, None),
+        (range(7), [3], 30, 13),
+        (range(7), [5, 6], 30, 13),
+        ([5], range(7), 30, None),
+        (range(4), range(7), 16, 13),
+        ([5], [4, 5, 6], 30, None),
+        ([1, 4], [2, 5], 45, None),
+    ],
+)
+def test_forecast_follows_a_change_of_the_selling_weekdays(
+    earlier_weekdays, later_weekdays, day_count, closed_age
+):
+    days, means = np.arange(207), np.full((207, 8), 20.0)
+    is_sold = np.where(
+        days < 200 - day_count, *(np.isin(days % 7, each) for each in (earlier_weekdays, later_weekdays))
+    )
+    means[:, :3] = 40 * is_sold[:, None]
+    history = create_history(means[:200], 0)
+    if closed_age:
+        history.units[-closed_age] = np.nan
+    forecast = forecast_demand(INITIAL_PARAMETERS, FeatureTable(history), 7)[:, :3]
+    assert np.abs(forecast - means[200:, :3]).sum() < 0.35 * means[200:, :3].sum()
+
+
+def test_two_weeks_of_daily_sales_do_not_end_a_schedule_that_has_returned():
+    means = np.full((207, 8), 20.0)
+    means[:, :3] = 40 * ((np.arange(207) % 7 == 5) | np.isin(np.arange(207), range(172, 186)))[:, None]
+    history = create_history(means[:200], 0)
+    assert not ZeroRuns(history).schedules.history_starts[200].any()
+    forecast = forecast_demand(INITIAL_PARAMETERS, FeatureTable(history), 7)[:, :3]
+    assert forecast.sum() < 2 * means[200:, :3].sum()
 
 
 def test_return_of_a_missing_product_hardly_raises_the_other_forecasts_of_a_weekly_store():

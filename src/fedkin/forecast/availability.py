@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.forecast.history import Floats, SalesHistory
+from fedkin.forecast.schedules import find_schedules
 
 MIN_SURPRISAL = 9.0
 """A run counts as out of stock from this negative log probability: about once in 8,000 runs by chance."""
@@ -16,8 +17,6 @@ MAX_STATED_OUT_OF_STOCK_DAYS = 182
 """The same if the export states that it is out of stock."""
 
 _HALF_LIVES = {1: 56, 7: 26}
-_MIN_NEW_SCHEDULE_GAP_DAYS = 4
-"""With shorter gaps most days are as before, so the earlier sales still tell the level and the lifts."""
 # The shape of the negative binomial whose probability of 0 is the prior for a product's share of zeros.
 _PRIOR_SHAPE = 4.0
 _PRIOR_LOG_ODDS = -6.0
@@ -65,37 +64,16 @@ class ZeroRuns:
             surprisals[is_end] = lengths[is_end] = 0
             self._surprisals[period + 1], self._lengths[period + 1] = surprisals, lengths
         self._is_zero, self._has_sale = is_zero, has_sale
-        self._schedule_starts, self._schedule_gaps = self._find_schedules()
-
-    def _find_schedules(self) -> NDArray[np.int16]:
-        """Return by (origin, product) the first period and the longest run of a weekly schedule, or 0.
-
-        A schedule explains improbable runs that three consecutive weeks have on the same weekdays. It ends
-        once most of those weekdays have sales, and its runs are then stock-outs again.
-        """
-        schedules, lengths = np.zeros((2, *self._lengths.shape), np.int16), self._lengths
-        for origin in range(15, len(lengths) if self._period_days == 1 else 0):
-            schedules[:, origin] = schedules[:, origin - 1]
-            (starts, gaps), week = schedules[:, origin], slice(origin - 7, origin)
-            is_ended = (2 * self._is_zero[week].sum(0) < gaps) & (self._has_sale[week].sum(0) > 7 - gaps)
-            starts[is_ended] = gaps[is_ended] = 0
-            is_weekly = (lengths[[origin - 7, origin - 14]] == lengths[origin]).all(axis=0)
-            is_weekly &= self._is_zero[origin - 1] & (self._surprisals[origin - 14] >= MIN_SURPRISAL)
-            np.copyto(starts, origin - 14 - lengths[origin], where=is_weekly & (gaps == 0))
-            gaps[is_weekly] = lengths[origin - 14 : origin, is_weekly].reshape(2, 7, -1).max(1).min(0)
-        return schedules
-
-    def get_history_starts(self, origin: int) -> NDArray[np.int16]:
-        """Return by product the first period of a schedule that outdates the earlier sales, or 0."""
-        is_outdated = self._schedule_gaps[origin] >= _MIN_NEW_SCHEDULE_GAP_DAYS
-        return np.asarray(self._schedule_starts[origin] * is_outdated, np.int16)
+        is_daily, is_short = self._period_days == 1, self._lengths[1:] < 7
+        is_improbable = is_short & (self._surprisals[1:] >= MIN_SURPRISAL)
+        self.schedules = find_schedules(is_zero & is_daily, has_sale, is_improbable)
 
     def find_unavailable_cells(self, start: int, origin: int) -> NDArray[np.bool_]:
         """Return, for the periods `start` to `origin`, which zeros belong to an improbable run."""
         is_improbable = self._surprisals[start + 1 : origin + 1] >= MIN_SURPRISAL
         periods = np.arange(origin - start, dtype=np.int16)[:, None]
-        is_longer = self._lengths[start + 1 : origin + 1] > self._schedule_gaps[origin]
-        is_improbable &= is_longer | (start + periods < self._schedule_starts[origin])
+        is_longer = self._lengths[start + 1 : origin + 1] > self.schedules.empty_counts[origin]
+        is_improbable &= is_longer | (start + periods < self.schedules.starts[origin])
         columns = np.flatnonzero(is_improbable.any(axis=0))
 
         def find_next_period(is_match: NDArray[np.bool_]) -> NDArray[np.int16]:
@@ -107,12 +85,13 @@ class ZeroRuns:
         return np.asarray(self._is_zero[start:origin] & is_in_run)
 
     def detect_breaks(self, periods: NDArray[np.int64]) -> NDArray[np.bool_]:
-        """Return by product whether a run in `periods` was long enough to discontinue it."""
-        return np.asarray((self._lengths[periods] * self._period_days > MAX_OUT_OF_STOCK_DAYS).any(axis=0))
+        """Return by product whether `periods` had a run that discontinued it, or another schedule."""
+        is_long = self._lengths[periods] * self._period_days > MAX_OUT_OF_STOCK_DAYS
+        return np.asarray((is_long | (self.schedules.history_starts[periods] > 0)).any(axis=0))
 
     def get_current_runs(self, origin: int) -> CurrentRuns:
         lengths = self._lengths[origin].astype(np.int64)
-        surprisals = self._surprisals[origin] * (lengths > self._schedule_gaps[origin])
+        surprisals = self._surprisals[origin] * (lengths > self.schedules.empty_counts[origin])
         return CurrentRuns(surprisals, lengths * self._period_days)
 
 

@@ -80,7 +80,7 @@ class RecentSales:
         self.factors *= compute_guard_factors(window, self.factors, level_decays, reader.period_days)
         variances = self.effects.variances * self.seasons.unexplained_shares
         self.is_observed = ~np.isnan(reader.units[self.periods.clip(0)].T)
-        self.is_observed &= self.periods >= reader.zero_runs.get_history_starts(origin)[:, None]
+        self.is_observed &= self.periods >= reader.zero_runs.schedules.history_starts[origin][:, None]
         """`window.is_used` with the inferred stock-outs."""
         plain_levels = divide_sums(window.units @ level_decays, window.is_used * self.factors @ level_decays)
         self.dispersions = (variances - 1 / plain_levels).clip(0.002, 4)

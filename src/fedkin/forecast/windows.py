@@ -75,7 +75,7 @@ class WindowReader:
         rows = periods.clip(0)
         units = self.units[rows]
         is_used = ~np.isnan(units) & (
-            periods[:, None] >= self.zero_runs.get_history_starts(origin).clip(start)
+            periods[:, None] >= self.zero_runs.schedules.history_starts[origin].clip(start)
         )
         is_used &= rows[:, None] != self._launches.list_ignored_periods(origin)
         is_used[np.isin(rows, self._partial_weeks.list_periods(origin))] = False
