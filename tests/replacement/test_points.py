@@ -217,6 +217,22 @@ def test_client_that_has_lost_its_state_is_refused_once(cluster, name, tmp_path)
         client.sync(parameters)
 
 
+def test_time_before_a_rollback_that_a_since_corrected_clock_has_dated(tmp_path):
+    with create_skewed_cluster(skew_path := tmp_path / "skew") as cluster:
+        fleet = Fleet(cluster, "chain", 1)
+        skew_path.write_text("-600")
+        round_id = fleet.run_rounds(1)
+        fleet.run_rounds(1)
+        expected = list(fleet.models)
+        skew_path.write_text("-300")
+        time_s = get_separated_time()
+        fleet.roll_back(to_round=round_id)
+        skew_path.write_text("0")
+        with suppress(ConflictError):
+            fleet.roll_back(to=time_s)
+            assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
 RESTART_MARK = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a restart forgets the clock's step"
 )

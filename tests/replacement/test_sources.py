@@ -8,19 +8,20 @@ from tests.replacement.fleet import Fleet, list_contents
 from tests.transfer.commands import run_command
 
 
+def is_lineage_expired(cluster, name, version):
+    try:
+        cluster.admin.get_lineage(name, "store-0", version)
+    except ExpiredError:
+        return True
+    return False
+
+
 def test_lineage_that_expired_before_a_restore_is_not_the_initial_model(cluster, name, tmp_path):
     fleet = Fleet(cluster, name, 1)
     round_id = fleet.run_rounds(2)
     fleet.run_rounds(2)
     cluster.admin.update_settings(name, {"upload_retention_s": 0, "history_retention_s": 0})
-
-    def is_lineage_expired():
-        try:
-            return not cluster.admin.get_lineage(name, "store-0", 3)
-        except ExpiredError:
-            return True
-
-    wait_until(is_lineage_expired, "the lineage expires", 90)
+    wait_until(lambda: is_lineage_expired(cluster, name, 3), "the lineage expires", 90)
     cluster.admin.update_settings(name, {"upload_retention_s": 3600, "history_retention_s": 3600})
     assert cluster.admin.plan_rollback(name, to_round=round_id).expired_ids == ["store-0"]
     run_command(cluster, "federation", "backup", name, tmp_path / "backup")
@@ -42,3 +43,18 @@ def test_version_of_an_erasure_stays_readable_after_a_rollback_to_it(cluster, na
     fleet.run_rounds(1)
     fleet.roll_back(to_round=round_id)
     assert fleet.clients[0].get_model(version=initial.version).digest == initial.digest
+
+
+def test_rollback_to_before_the_first_upload_makes_no_expired_version_the_initial_model(cluster, name):
+    fleet = Fleet(cluster, name, 1)
+    round_id = cluster.admin.get_phase(name).round_id
+    fleet.run_rounds(3)
+    cluster.admin.update_settings(name, {"history_retention_s": 0})
+    wait_until(lambda: is_lineage_expired(cluster, name, 2), "the lineage expires", 90)
+    cluster.admin.update_settings(name, {"history_retention_s": 3600})
+    fleet.run_rounds(1)
+
+    fleet.roll_back(to_round=round_id)
+    (model,) = fleet.read_models()
+    assert (model.replacement.source_version, list(model.lineage)) == (0, [])
+    assert is_lineage_expired(cluster, name, 1) and is_lineage_expired(cluster, name, 2)

@@ -118,11 +118,14 @@ class ClientQueries(CredentialFields):
         return self.min_base_version == FENCED_VERSION
 
     def is_initial_version(self, version: int) -> bool:
-        return version in (0, self.base_version, self.erasure_base_version, *self.initial_versions) or any(
-            each.is_initial
-            and (each.version == version or (each.is_exact and each.source_version == version))
-            for each in self.replacements
-        )
+        return version in self.list_initial_versions()
+
+    def list_initial_versions(self) -> list[int]:
+        versions = [0, self.base_version, self.erasure_base_version, *self.initial_versions]
+        for copy in self.replacements:
+            if copy.is_initial:
+                versions += [copy.version, copy.source_version] if copy.is_exact else [copy.version]
+        return versions
 
     def retire_base_version(self) -> None:
         """From level 2, call it before `base_version` rises."""

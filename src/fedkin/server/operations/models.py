@@ -25,11 +25,11 @@ from fedkin.protocol.schema import Bytes, Schema
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.lineage_check import LineageCheck
+from fedkin.server.runtime.wall_clock import assign_time_ms
 from fedkin.server.state.authentication import Caller, get_client
 from fedkin.server.state.base_versions import record_model_read
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.state.phases import get_time_ms
 from fedkin.server.sync.coordinator import Coordinator
 from fedkin.server.sync.plan import ModelDraft, plan_blend, plan_repeat
 from fedkin.server.timeouts import FAILURE_TIMEOUT_S, ISOLATED_READ_TIMEOUT_S, UPLOAD_TIMEOUT_S
@@ -253,7 +253,7 @@ class ModelReader:
             plan.create_blend(digest),
             plan.create_basis(draft.settings_generation),
             draft.start_position,
-            get_time_ms(),
+            assign_time_ms(),
         )
         try:
             model = (await self._context.ledger.commit(record)).model

@@ -17,9 +17,9 @@ from fedkin.server.replacement.copies import CopyPlan, ModelCopier, plan_copy
 from fedkin.server.replacement.rollbacks import Sources, load_sources
 from fedkin.server.replacement.sources import Source
 from fedkin.server.runtime.jobs import RETRY_DELAY_S, Job, JobKey
+from fedkin.server.runtime.wall_clock import assign_time_ms
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.state.phases import get_time_ms
 from fedkin.server.sync.coordinator import Coordinator
 
 _POLL_INTERVAL_S = 0.2
@@ -142,7 +142,7 @@ class RollbackDriver(Job):
             federation.name,
             federation.lifecycle.history_key,
             copies,
-            get_time_ms(),
+            assign_time_ms(),
             self._rollback.generation,
         )
 

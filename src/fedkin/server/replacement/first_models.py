@@ -9,9 +9,9 @@ from fedkin.protocol.errors import ConflictError, OutcomeUnknownError, Unavailab
 from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.replacement.copies import CopyPlan, ModelCopier, plan_copy
 from fedkin.server.replacement.sources import Source
+from fedkin.server.runtime.wall_clock import assign_time_ms
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.state.phases import get_time_ms
 from fedkin.server.sync.coordinator import Coordinator
 
 
@@ -65,7 +65,7 @@ class FirstModels:
             if plan.is_exact and not client.has_erased_input:
                 return False
         copy = await ModelCopier(runtime, self._coordinator).create_copy(plan, kind)
-        record = CopiedModelsRecord(federation.name, history, [copy], get_time_ms())
+        record = CopiedModelsRecord(federation.name, history, [copy], assign_time_ms())
         return (await self._context.ledger.commit(record)).verdict is Verdict.APPLIED
 
     async def _is_discarded(self, runtime: FederationRuntime, upload: Upload) -> bool:

@@ -28,6 +28,7 @@ from fedkin.server.replacement.copies import CopyPlan, plan_copy
 from fedkin.server.replacement.points import PointFinder
 from fedkin.server.replacement.scopes import add_versions, encode_scope
 from fedkin.server.replacement.sources import Source, add_unblended_uploads, find_inputs, find_sources
+from fedkin.server.runtime.wall_clock import assign_time_ms
 from fedkin.server.state.context import NodeContext
 from fedkin.server.state.phases import get_history_id, get_time_ms
 
@@ -162,7 +163,7 @@ class RollbackService:
         self, federation: Federation, request: RollbackRequest, point: RollbackPoint, client_mask: bytes
     ) -> LoggedRollback:
         log, point_time_ms = federation.lifecycle.rollback_log, point.time_ms
-        time_ms = max([get_time_ms(), *(each.time_ms + 1 for each in log)])
+        time_ms = max([assign_time_ms(), *(each.time_ms + 1 for each in log)])
         is_restored_state, kept_round_id = _is_restored_state(federation, point.round_id), point.round_id
         if is_restored_state and (restore_point := federation.lifecycle.restore_point):
             kept_round_id = restore_point[0]  # A later backup of the original history has this round too.

@@ -128,7 +128,8 @@ def _find_source(
     elif model or not (federation.retention.history_horizon or federation.lifecycle.imported):
         return initial  # No lineage is missing, so it had none.
     elif _precedes_next_upload(history, federation.name, point, client, version):
-        return Source(client, version, None)
+        # `version` may be a later one whose lineage has expired, and a copy's source counts as initial.
+        return Source(client, max(each for each in client.list_initial_versions() if each <= version), None)
     return Source(client, version, None, is_expired=True)
 
 

@@ -1,4 +1,4 @@
-"""Dates uploads, and keeps which of those times a later step of this process's wall clock has shown wrong."""
+"""Dates uploads and versions, and keeps which times a later step of the wall clock has shown wrong."""
 
 import time
 from collections import deque
@@ -16,6 +16,10 @@ def assign_time_s() -> float:
         offset_s, first_time_s, _ = _periods.pop()
     _periods.append((offset_s, first_time_s, time_s))
     return time_s
+
+
+def assign_time_ms() -> int:
+    return int(1000 * assign_time_s())
 
 
 def find_error_s(time_s: float) -> float:
