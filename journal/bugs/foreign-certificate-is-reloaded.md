@@ -17,3 +17,6 @@ unreadable for the child of a process with capabilities, and the data directory 
 **Test.** `test_node_keeps_its_certificate_if_the_files_are_no_renewal`.
 
 **Regression (found by an independent tester, a model, of this fix).** The expiry metric followed a certificate whose key did not match. `ContextLoader` now loads the pair first: `test_expiry_is_that_of_the_served_certificate_while_the_key_does_not_match`.
+
+**The neighboring case (found by an independent tester, a model, of the changes).** A key that did not match, or a missing file, counted as a copy in progress for good. The status exited with 0, while a restarted peer could not reach
+that node's etcd. Any unusable files are now reported at the second consecutive check, a second later: `test_node_reports_a_key_file_that_etcd_cannot_use`.

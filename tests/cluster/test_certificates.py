@@ -183,3 +183,18 @@ def test_expiry_is_that_of_the_served_certificate_while_the_key_does_not_match(t
     assert loader.get_context() == expected
     key_path.write_text(new_key)
     assert loader.get_context() != expected
+
+
+@pytest.mark.parametrize("content", ["other_key", "no_file"])
+def test_node_reports_a_key_file_that_etcd_cannot_use(content):
+    with LocalCluster(1, tls=True) as cluster:
+        key = (path := Path(cluster.configs[0].tls.key_file)).read_text()
+        path.unlink()
+        if content == "other_key":
+            path.write_text(
+                issue_certificate(ClusterDirectory(cluster.directory).load_authority(), 1, ["a"]).key
+            )
+        wait_until(lambda: cluster.admin.get_cluster_status().nodes[0].state == "partitioned", "it shows")
+        wait_until(lambda: "certificate_rejected" in cluster.get_log_path(0).read_text(), "it is logged")
+        path.write_text(key)
+        cluster.wait_until_ready()

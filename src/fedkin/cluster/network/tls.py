@@ -20,6 +20,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedkin.cluster.config import NodeConfig, TlsFiles
 from fedkin.protocol.errors import ConfigurationError
+from fedkin.protocol.files import SHORTAGE_ERRORS
 
 CA_VALIDITY = timedelta(days=20 * 365)
 NODE_VALIDITY = timedelta(days=820)
@@ -180,14 +181,14 @@ class ContextLoader(Generic[ContextT]):
         self._files, self._create_context = config.certificate_files, create_context
         self._host = config.member.host
         try:
-            self._contents = self._checked_contents = self._read_files()
+            self._contents = self._read_files()
+            self._checked_contents: _FileContents | None = self._contents
             self._context = self._create_context(self._files)
         except OSError as error:
             raise ConfigurationError(f"cannot load {self._files}: {error}") from error
 
     def get_context(self) -> ContextT:
-        # While the files are being copied, the key and the certificate may be missing or may not match.
-        with contextlib.suppress(OSError, ValueError, ConfigurationError, x509.ExtensionNotFound):
+        try:
             if (contents := self._read_files()) != self._checked_contents:
                 rejection = _find_rejection(self._contents, contents, self._host)
                 if not rejection and contents != self._contents:
@@ -199,6 +200,10 @@ class ContextLoader(Generic[ContextT]):
                         return self._context
                     self._context, self._contents = context, contents
                 self.rejection, self._checked_contents = rejection, contents
+        except (OSError, ValueError, ConfigurationError, x509.ExtensionNotFound) as error:
+            if getattr(error, "errno", None) not in SHORTAGE_ERRORS:
+                self.rejection = f"the files are incomplete, or key_file does not match ({error})"
+                self._checked_contents = None
         return self._context
 
     def _read_files(self) -> _FileContents:

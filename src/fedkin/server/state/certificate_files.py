@@ -25,7 +25,9 @@ class CertificateFiles:
     async def reload_repeatedly(self) -> None:
         while self._loader:
             await asyncio.sleep(_RELOAD_INTERVAL_S)
+            was_rejected = bool(self._loader.rejection)  # One check can fall into the copy of a renewal.
             self.expiry_times.update(await asyncio.to_thread(self._loader.get_context))
-            if self._loader.rejection not in ("", self.rejection):
-                _logger.error("certificate_rejected", cause=self._loader.rejection, hint=_REJECTION_HINT)
-            self.rejection = self._loader.rejection
+            rejection = self._loader.rejection if was_rejected else ""
+            if rejection not in ("", self.rejection):
+                _logger.error("certificate_rejected", cause=rejection, hint=_REJECTION_HINT)
+            self.rejection = rejection
