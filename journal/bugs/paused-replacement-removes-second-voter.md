@@ -30,6 +30,7 @@ committed entry before that. So while one of them is not ready, at most f - 1 ot
 |---|---|
 | The evicting node marks the learner's URL first, and a later learner removes a marked voter instead of its own | A late mark cuts off a healthy voter, and two marks do not say which has a removal under way |
 | The removal is a Raft proposal with a term, and each replacement begins with an election | An election for every replacement, and configuration changes that bypass etcd's API |
+| A compare-and-swap in etcd decides between promotion and eviction | A learner that dies after it has won must still be evicted, since etcd promotes none that lags |
 | The waiting node takes over the learner's id | A late promotion then promotes an incomplete log |
 
 **Tests.** `test_two_paused_replacements_remove_one_voter` and `test_concurrent_replacements_keep_the_voter_count_and_finish` in the model, and

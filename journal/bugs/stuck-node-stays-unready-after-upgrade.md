@@ -17,3 +17,6 @@ The tester's etcd data was not kept; a reproduction with unequal terms has the s
 **Open.** If the later disk has the higher term, it can win an election. Then the copies reject its appends, and no node serves, under 0.3.0 and after the upgrade. The fix does not apply: a member is replaced
 through a quorum, and there is none. Stop the node with the later disk until the others serve, and start it again; the test above does that.
 That is [a limit](../cluster-limits.md).
+
+**Failed attempt.** A member that stays the leader of one term and commits nothing could stop until the others serve. Its client port is closed, so only its write-ahead log shows that, and the log of a former leader
+that restarts without a quorum looks the same. The rule would have stopped the only intact node of a cluster that has lost two disks. It was written, and dropped before a run.
