@@ -15,8 +15,10 @@ import msgspec
 import pytest
 
 from fedkin import ConfigurationError
+from fedkin.cluster.etcd.process import get_member_directory
 from fedkin.cluster.etcd.version import EtcdVersion, check_version, find_etcd
 from fedkin.testing.local_cluster import NodeStartError
+from fedkin.testing.node_process import wait_until
 from tests.cluster.log_cluster import LogCluster
 
 
@@ -113,6 +115,19 @@ def test_new_cluster_starts_without_the_node_whose_release_is_too_new(install_et
             cluster.wait_until_ready([0])
         cluster.wait_until_ready([1, 2])
         cluster.commit_entries(1)
+
+
+def test_new_cluster_with_3_6_starts_beside_a_founder_that_has_the_prerequisite(install_etcd):
+    """Node 0 has not voted when node 2 starts, since the etcd of node 1 does not run."""
+    with closing(LogCluster()) as cluster:
+        for index, preamble in enumerate(["", "exec sleep 600"]):
+            install_etcd("3.5", preamble=preamble)
+            cluster.start_node(index, wait=False)
+        wait_until(lambda: get_member_directory(cluster.configs[0]).exists(), "etcd runs on node 0", 120)
+        install_etcd("3.6")
+        cluster.start_node(2, wait=False)
+        cluster.wait_until_ready([2, 0])
+        cluster.commit_entries(0)
 
 
 def test_data_of_an_unrecorded_newer_release_is_kept(install_etcd):

@@ -127,7 +127,8 @@ class EtcdSupervisor:
         started = self._state.etcd_versions.get(index)
         if not uses_data or not started or started.series != program.version.series:
             await self._witness.check_etcd_version(program.version, uses_data=uses_data)
-            self._state.etcd_versions[index] = program.version.series
+            is_founder = self._state.phase == "bootstrap" and not started  # It has no data to repair.
+            self._state.etcd_versions[index] = program.version if is_founder else program.version.series
             await self._state_file.save()
 
     async def _verify_disk(self) -> None:
