@@ -11,5 +11,6 @@
 | A resize waited without a cause after most of its new nodes had lost their disks. The ledger lets each found its member once | The status names the cause and the remedy, a cancellation. Cancelling by itself was rejected: a node cannot tell a lost disk from one that is down, and the new machines would erase their data | `test_resize_names_its_remedy_after_most_new_nodes_have_lost_their_disks` |
 | etcd 3.6 and 3.5.16 could found a new log together, since the prerequisite of 3.6 was compared only with members that had started | It is compared with the installed releases too. Only the rule was tested | `test_new_log_is_not_founded_beside_a_release_that_lacks_the_prerequisite` |
 | etcd 3.6 refused to found a log beside 3.5.30, whose patch release was recorded only once it voted, which needed that quorum | A founder has no data to repair, so it records its patch release at its start | `test_new_cluster_with_3_6_starts_beside_a_founder_that_has_the_prerequisite` |
+| A copy of the history started again forever if one piece took longer than both retentions, after which the sender rewrites a piece with the receipts of latest uploads | The sender rewrites no piece for its expiry until 10 s after a peer's last read. Erasures and merges continue | `test_copy_of_a_piece_ends_although_it_takes_longer_than_the_retention` |
 | A holder closed its channel at a read and an upload of 64 MiB in one round, whose padding exceeded the frame's limit | The limit includes the padding | `test_frame_has_room_for_a_read_and_an_upload_of_the_largest_model` |
 | `FedkinNodeDown` did not fire for a pod without an address, which has no target | It also fires if the peers see too few ready nodes | `test_healthy_cluster_hides_no_alert_of_another` |

@@ -8,10 +8,16 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fedkin.cluster import snapshots
-from fedkin.cluster.history_exchange import HistoryExchange
+from fedkin.cluster import history_exchange, snapshots
+from fedkin.cluster.history_exchange import HistoryExchange, ReadPiece
 from fedkin.cluster.network.peers import PeerError
 from fedkin.cluster.snapshots import CreateSnapshot, SnapshotExchange
+from fedkin.ledger.history import maintenance
+from fedkin.protocol.schema import view_bytes
+from tests.ledger.records import LedgerDriver
+from tests.ledger.stored_history import run_maintenance
+from tests.ledger.test_history_gap import install_snapshot
+from tests.ledger.test_replica import add_syncs, open_replica
 
 
 async def test_export_fails_while_the_disk_hangs_but_not_while_it_is_slow(tmp_path, monkeypatch):
@@ -57,3 +63,42 @@ async def test_failed_export_leaves_no_file(tmp_path, error):
         await SnapshotExchange(Mock(), Mock(), tmp_path / "snapshots").create_export(1, write_file)
     await asyncio.get_running_loop().shutdown_default_executor()
     assert not list((tmp_path / "snapshots").iterdir())
+
+
+async def test_copy_of_a_piece_ends_although_it_takes_longer_than_the_retention(tmp_path, monkeypatch):
+    """The receipts of latest uploads never expire, so their piece is due again after each retention."""
+    monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", 1)
+    monkeypatch.setattr(maintenance, "_COPY_IDLE_TIMEOUT_S", 1e6)
+    monkeypatch.setattr(history_exchange, "_CHUNK_BYTES", 200)
+    sender, receiver = open_replica(tmp_path / "sender"), open_replica(tmp_path / "receiver")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2, history_retention_s=2)
+    add_syncs(driver, [1, 2])
+
+    async def pass_retention():
+        driver.advance_time(20)
+        await sender.write_checkpoint()
+        run_maintenance(sender)
+        return [each.info.name for each in sender.database.history.store.view.list_pieces()]
+
+    assert await pass_retention() != await pass_retention()
+    await install_snapshot(sender, receiver, tmp_path / "export")
+    await pass_retention()  # The receiver has the rows in a piece with another name.
+    sender_peers, read_offsets = Mock(), []
+    HistoryExchange(sender_peers, sender, SnapshotExchange(sender_peers, sender, tmp_path / "sent"))
+    handlers = dict(call.args for call in sender_peers.register.call_args_list)
+
+    async def call_sender(index, request, reply_type, timeout_s):
+        reply, buffers = await handlers[type(request)](request, [])
+        if isinstance(request, ReadPiece):
+            read_offsets.append(request.offset)
+            assert read_offsets.count(0) < 5, "the copy starts again and again"
+            await pass_retention()
+        return reply, list(map(view_bytes, buffers))
+
+    peers = Mock(node_index=1, call=call_sender)
+    exchange = HistoryExchange(peers, receiver, SnapshotExchange(peers, receiver, tmp_path / "received"))
+    assert await exchange._copy_history(0, receiver.history_gap, is_partial=False)
+    assert max(read_offsets) and not receiver.history_gap
+    names = await pass_retention()
+    monkeypatch.setattr(maintenance, "_COPY_IDLE_TIMEOUT_S", 0)
+    assert await pass_retention() != names

@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import time
 from collections.abc import Iterator
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -228,7 +229,9 @@ class HistoryExchange:
                         raise DamagedPieceError(piece.path, error) from error
             return False, []
 
-        return await asyncio.to_thread(self._store.read_view, read_chunk)
+        reply = await asyncio.to_thread(self._store.read_view, read_chunk)
+        self._replica.database.history_maintenance.copied_at_s = time.monotonic()
+        return reply
 
     async def _export_range(
         self, request: ExportHistoryRange, buffers: list[Bytes]

@@ -3,6 +3,7 @@
 Each step writes at most `MAX_PIECE_ROWS`, or the journal's rows, so it needs bounded space.
 """
 
+import math
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
@@ -34,6 +35,7 @@ _MAX_PIECE_BYTES = 256 * 2**20
 _MIN_JOURNAL_EXPIRY_INTERVAL_S = 5.0
 _CHECKED_JOURNAL_ROWS_PER_S = 20
 """It sets the interval at which the journal is rewritten if it has expired rows."""
+_COPY_IDLE_TIMEOUT_S = 10.0
 _NO_ERASURES: Mapping[bytes, Erasure] = {}
 
 
@@ -43,6 +45,8 @@ class HistoryMaintenance:
         """Set by the caller of `run_step`."""
         self.journal_fraction = 1.0
         """Of the journal's limit, at which it is sealed. Nodes differ in it, so they seal in turn."""
+        self.copied_at_s = -math.inf
+        """The monotonic time at which a peer last read a piece. A rewrite would restart its copy."""
         self._store = store
         self._journal_checked_at_s = time.monotonic()
         self._purged_erasures: dict[str, Mapping[bytes, Erasure]] = {}
@@ -211,6 +215,8 @@ class HistoryMaintenance:
         return True
 
     def _expire_rows(self, change: Change) -> bool:
+        if time.monotonic() - self.copied_at_s < _COPY_IDLE_TIMEOUT_S:
+            return False
         pieces = (each for each in change.view.list_pieces() if is_expiry_due(change.view, each))
         return self._rewrite_runs(change, ([each] for each in pieces if self._is_rewritable(each)))
 
