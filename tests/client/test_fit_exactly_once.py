@@ -4,6 +4,7 @@ import itertools
 import multiprocessing
 import os
 import signal
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -12,6 +13,8 @@ from fedkin import Client, InvalidUploadError, KeyConflictError, UnavailableErro
 from fedkin.client.http.transport import Transport
 from fedkin.client.validation.state_file import read_state, write_state
 from fedkin.protocol.file_lock import FileLock
+from fedkin.testing import LocalCluster
+from fedkin.testing.node_faults import kill_nodes
 
 INITIAL = {"passes": np.zeros(4, np.float32)}
 LOCAL = {"local_passes": np.zeros(4, np.float32)}
@@ -157,3 +160,15 @@ def test_abandoned_lock_is_released_and_a_held_one_is_reported(federation):
         call_fit(client, 0)
     del lock
     assert FileLock.try_acquire(client.directory.path / "fit.lock")
+
+
+def test_fit_does_not_train_from_a_stale_model_that_lacks_an_upload(create_federation):
+    with LocalCluster(3) as cluster:
+        federation = create_federation(cluster, INITIAL)
+        federation.create_client().upload({"passes": np.full(4, 100, np.float32)})
+        train = Mock(side_effect=lambda parameters, row_indexes: parameters)
+        with kill_nodes(cluster, [1, 2]), pytest.raises(UnavailableError):
+            federation.create_client(timeout_s=6).fit(train, lambda *_: 1.0, 10)
+        train.assert_not_called()
+        cluster.wait_until_ready()
+        assert call_fit(federation.create_client(), 0).cloud_parameters["passes"][0] == 101

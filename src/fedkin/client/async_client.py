@@ -279,17 +279,19 @@ class AsyncClient:
         return model
 
     async def _read_model(self, is_returned: bool = True) -> Model:
+        """Only a returned model may be stale. `fit` trains from the others, which must have every upload."""
         if self.directory.state.pending_digest is not None or not self._reader.is_reconciled:
             try:
                 await self._reader.reconcile_state(min(QUORUM_PROBE_TIMEOUT_S, self.transport.timeout_s))
             except UnavailableError:
                 # A stale read needs no quorum. Any other answer shows that there is one after all.
-                if (received := await self._reader.fetch_model()).model.is_stale:
+                if is_returned and (received := await self._reader.fetch_model()).model.is_stale:
                     model = await self._reader.save_model(received, is_returned)
                     return await self._own_rows.restore_rows(model)
                 await self._reader.reconcile_state()
             await self._uploader.complete_pending_upload()
-        return await self._own_rows.restore_rows(await self._reader.read_model(is_returned))
+        model = await self._reader.read_model(is_returned, allows_stale=is_returned)
+        return await self._own_rows.restore_rows(model)
 
     def _get_lock_timeout_s(self) -> float:
         """A request of the lock's holder may take this long."""

@@ -18,12 +18,7 @@ from fedkin.client.validation.dataset import Dataset
 from fedkin.client.validation.selection import Selector
 from fedkin.client.validation.state_file import Header, read_state, write_state
 from fedkin.client.validation.tensors import cast_parameters, copy_parameters
-from fedkin.protocol.errors import (
-    ConfigurationError,
-    InvalidUploadError,
-    OutcomeUnknownError,
-    UnavailableError,
-)
+from fedkin.protocol.errors import ConfigurationError, InvalidUploadError, UnavailableError
 from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
@@ -89,8 +84,6 @@ class FitCall:
             entry = next((each for each in uploads if each.key_digest == self._key_digest), None)
             self._needs_validation, self._receipt = False, self._get_receipt(entry)
             return None
-        if not earlier and model.is_stale and self._may_be_applied():
-            raise OutcomeUnknownError("the upload of the previous call of fit needs a quorum to complete")
         cloud = self._get_cloud_parameters(model)
         start = cast_parameters("parameters", cloud | self._start, cloud)
         has_own_start = not all(np.array_equal(start[name], cloud[name]) for name in self._start)
@@ -188,21 +181,11 @@ class FitCall:
             if (entry.key_digest, entry.parameter_digest) != (header.key_digest, header.parameter_digest):
                 continue
             if header.key_digest:
-                if entry.round_id is not None and not self._is_stale_for(model, entry):
+                if entry.round_id is not None:
                     return entry
             elif header.start_sequence < entry.sequence == model.get_upload_sequence():
                 return entry
         return None
-
-    @staticmethod
-    def _is_stale_for(model: Model, entry: UploadEntry) -> bool:
-        return model.is_stale and model.get_upload_sequence() < entry.sequence
-
-    def _may_be_applied(self) -> bool:
-        state, start_sequence = self._directory.state, self._header.start_sequence
-        if start_sequence is None:
-            return False
-        return state.pending_digest is not None or state.acknowledged_sequence > start_sequence
 
     def _load_state(self, model: Model) -> None:
         if names := sorted(self._local.keys() & model.parameters.keys()):

@@ -113,8 +113,8 @@ class ClusterReader:
             timeout_s=timeout_s,
         )
 
-    async def read_model(self, is_returned: bool = True) -> Model:
-        received, floor = await self.fetch_model(), self.directory.state.version
+    async def read_model(self, is_returned: bool = True, allows_stale: bool = True) -> Model:
+        received, floor = await self.fetch_model(allows_stale), self.directory.state.version
         model = received.model
         # After a restore or an erasure, only the status tells which versions are replaced.
         min_jump = _MIN_RESTORE_JUMP if model.lineage or model.replacement else 0

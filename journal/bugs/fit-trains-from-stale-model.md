@@ -1,0 +1,13 @@
+# `fit` trained from a stale model, and replaced an acknowledged upload
+
+**Found by** an independent tester (a model) of the clients. 0.5.0 has it too.
+
+**Symptom.** After `upload(trained)`, two of three nodes restarted. `fit` read version 0 from the third, trained from the initial parameters, and uploaded that once the quorum was back. The trained model was superseded without an error.
+
+**Cause.** `fit` refused a stale model only if an incomplete call of `fit` itself might have been applied. An `upload`, or a `sync` whose model was late, raises no version floor either.
+
+**Fix.** The read before a pass accepts no stale model, in both clients and both adapters. That deletes the two rules that judged one.
+
+**Cost.** Without a quorum, `fit` raises `UnavailableError` before it trains, instead of `UploadRefusedError` afterwards. The repetition of a complete keyed call needs a quorum too.
+
+**Test.** `test_fit_does_not_train_from_a_stale_model_that_lacks_an_upload`.
