@@ -27,7 +27,7 @@ from fedkin.protocol.errors import (
 from fedkin.protocol.messages import ClientStatus, ModelInfo, Receipt
 from fedkin.protocol.names import validate_sequence
 from fedkin.protocol.schema import Buffer, Bytes, Schema, compute_digest
-from fedkin.server.holder.reader import UploadReader
+from fedkin.server.holder.reader import UploadLostError, UploadReader
 from fedkin.server.operations.history import HistoryFinder
 from fedkin.server.operations.models import CloudModel, ModelReader, ModelReply
 from fedkin.server.runtime.offload import run_kernel
@@ -125,12 +125,21 @@ class SyncService:
             upload = None
         if not upload:
             raise NotFoundError(f"client {caller.client_id!r} has no upload with sequence {sequence}")
+        self._check_retained(caller, upload)
+        schema = get_client(self._context, caller)[0].get_schema(upload.attempt_id)
+        try:
+            return schema, await self._reader.read_payload(upload)
+        except UploadLostError:  # The holders may have deleted it since the barrier.
+            await self._context.ledger.wait_until_current()
+            self._check_retained(caller, upload)
+            raise
+
+    def _check_retained(self, caller: Caller, upload: Upload) -> None:
+        sequence = upload.sequence
         if self._describe_erasure(caller, sequence):
             raise ExpiredError(f"the parameters of sequence {sequence} were erased")
         if not self._context.is_retained(upload):
             raise ExpiredError(f"the parameters of sequence {sequence} are older than upload_retention_s")
-        schema = get_client(self._context, caller)[0].get_schema(upload.attempt_id)
-        return schema, await self._reader.read_payload(upload)
 
     async def _commit_upload(
         self, caller: Caller, sequence: int, body: Buffer, min_version: int, *, should_blend: bool
