@@ -12,6 +12,7 @@
 and its neighbors got no model. An independent tester (a model) of the changes found that. They are now in an `ErasedInputsRecord` of the same entry, which only marks the current models.
 
 **Open.** The purge still fails, and the status says so: without the receipts, a sweep cannot tell the erased fragments from other clients' retained ones. Dropping the damaged rows would delete those, and turn a
-passing read error into `expired`. That needs a statement by the operator and a replicated gap, which was not built.
+passing read error into `expired`. That needs a statement by the operator and a replicated gap, which was not built. A declared gap would also have to keep `_was_never_applied` from reading a missing receipt as "never applied",
+restore the receipts of latest uploads before the next sweep, and pass the checks of an export. `federation restore --replace` has all rows, and needs none of that.
 
 **Tests.** `test_damaged_history_of_a_single_node_blocks_no_erasure` and `test_erasure_beside_unreadable_receipts_keeps_the_uploads_of_other_clients_usable`.
