@@ -13,7 +13,8 @@ from msgspec.structs import replace
 async def read_payload(self, upload, original=UploadReader.read_payload):
     federation = self._context.state.federations[upload.federation]
     settings = replace(federation.settings, upload_retention_s=0)
-    await self._context.ledger.commit(SettingsRecord(federation.name, federation.settings_generation, settings))
+    record = SettingsRecord(federation.name, federation.settings_generation, settings)
+    await self._context.ledger.commit(record)
     while True:
         await original(self, upload)
         await asyncio.sleep(0.1)
