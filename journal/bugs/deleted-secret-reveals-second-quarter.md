@@ -11,3 +11,5 @@
 **Test.** `test_store_that_has_deleted_its_damaged_secret_shares_no_further_products`.
 
 **Other triggers,** found by an independent tester (a model) of this fix: the marker was missing after an upgrade with damaged files, after a lost state directory, and beside a replacement. It is now written wherever the agent learns that a secret has existed. Only a replacement that an earlier release wrote gets none, since 0.4.0 made some wrongly.
+
+The marker is now the only record: if it cannot be written, the cycle has no cloud model and creates no secret. It cannot replace the state's format in `_repair_secret`, since the rightful replacements of 0.5.0 have no marker either.

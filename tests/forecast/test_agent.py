@@ -23,7 +23,7 @@ from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
 from fedkin.client.transfer.backup import back_up_federation, restore_federation
 from fedkin.forecast.agent import AgentSettings, Cycle
-from fedkin.forecast.agent_state import load_model, load_or_create_secret, lock_agent
+from fedkin.forecast.agent_state import load_model, load_or_create_secret, lock_agent, record_secret
 from fedkin.forecast.catalog import FINGERPRINT_NAME, Catalog, read_catalog
 from fedkin.forecast.model import create_initial_parameters
 from fedkin.forecast.sales import read_sales
@@ -681,7 +681,8 @@ def test_forecast_follows_a_link_and_is_kept_if_the_order_cannot_be_written(stor
 def test_deleting_a_wrongly_marked_secret_resumes_sharing(store):
     os.mkdir("a.state")
     paths = store.directory / "a.state" / "secret.msgpack", store.directory / "a.secret"
-    load_or_create_secret(*paths, has_uploaded=True)
+    record_secret(paths[0])
+    load_or_create_secret(*paths)
     os.unlink("a.state/secret.created")  # The release that marked it wrongly had no such file.
     store.run_command()
     assert any("is lost" in warning for warning in store.read_report()["warnings"])

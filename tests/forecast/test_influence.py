@@ -147,26 +147,28 @@ def test_young_store_learns_a_sixfold_peak(min_units, max_units):
     assert min_units < forecast_demand(blend, young, 7).mean() < max_units
 
 
-@pytest.mark.parametrize("days_since_peak", [127, 309], ids=["falling", "rising"])
-def test_shared_season_counts_once_in_the_quantiles_of_a_young_store(days_since_peak):
+def forecast_young_seasonal_store(days_since_peak, day_count, probability):
+    """Return its summed mean, median, quantile at `probability`, and true demand for a week."""
     phases = (np.arange(1107) - 1100 + days_since_peak) * 2 * np.pi / 364
     means = np.tile(40 * np.exp(0.7 * np.cos(phases))[:, None], (1, 8))
     histories = [create_history(means[:1100], seed) for seed in range(4)]
-    young, blend = FeatureTable(histories[3].slice_periods(1010, 1100)), blend_tables(histories[:3])
-    demand = forecast_lead_time_demand(blend, young, 7, [0.5, 0.8])
-    assert demand.quantiles[0].sum() == pytest.approx(means[1100:].sum(), rel=0.07)
-    assert demand.quantiles[1].sum() > demand.means.sum()
+    young = FeatureTable(histories[3].slice_periods(1100 - day_count, 1100))
+    demand = forecast_lead_time_demand(blend_tables(histories[:3]), young, 7, [0.5, probability])
+    return demand.means.sum(), *demand.quantiles.sum(axis=1), means[1100:].sum()
+
+
+@pytest.mark.parametrize("days_since_peak", [127, 309], ids=["falling", "rising"])
+def test_shared_season_counts_once_in_the_quantiles_of_a_young_store(days_since_peak):
+    mean_units, median_units, units_80, demand = forecast_young_seasonal_store(days_since_peak, 90, 0.8)
+    assert median_units == pytest.approx(demand, rel=0.07)
+    assert units_80 > mean_units
 
 
 @pytest.mark.parametrize("days_since_peak", [20, 200], ids=["peak", "low point"])
 def test_quantiles_of_a_young_store_do_not_continue_a_season_that_has_turned(days_since_peak):
-    phases = (np.arange(1107) - 1100 + days_since_peak) * 2 * np.pi / 364
-    means = np.tile(40 * np.exp(0.7 * np.cos(phases))[:, None], (1, 8))
-    histories = [create_history(means[:1100], seed) for seed in range(4)]
-    young, blend = FeatureTable(histories[3].slice_periods(1000, 1100)), blend_tables(histories[:3])
-    demand = forecast_lead_time_demand(blend, young, 7, [0.5, 0.95])
-    assert demand.quantiles[0].sum() == pytest.approx(demand.means.sum(), rel=0.04)
-    assert demand.quantiles[1].sum() > 1.08 * means[1100:].sum()
+    mean_units, median_units, units_95, demand = forecast_young_seasonal_store(days_since_peak, 100, 0.95)
+    assert median_units == pytest.approx(mean_units, rel=0.04)
+    assert units_95 > 1.08 * demand
 
 
 def test_no_parameters_move_a_product_without_sales_beyond_four_times_the_best_seller():

@@ -56,13 +56,23 @@ def test_planned_product_without_a_sale_has_a_low_order(load_store, day_count, e
     assert 0 < orders["e"]["mean_units"] < 3 and orders["a"]["mean_units"] == pytest.approx(140, rel=0.2)
 
 
-def test_second_of_two_moderate_bulk_sales_counts_as_demand(load_store):
-    """The demand is 140 if both were bulk sales, and 360 if a caterer now buys on two days of each week."""
-    rows = create_rows(map(add_days, range(-120, 0)), 20) + [(add_days(day), "a", 110) for day in (-3, -2)]
-    store = load_store(rows)
-    order = get_orders(store)["a"]
-    assert [sale.date for sale in store.list_bulk_sales()] == [add_days(-3)]
-    assert 150 < order["mean_units"] < 200 and order["check"]
+@pytest.mark.parametrize(
+    ("period_days", "ages"), [(1, (3, 2)), (1, (9, 8)), (7, (21, 14))], ids=["days", "last week", "weeks"]
+)
+def test_two_moderate_bulk_sales_are_left_out_once_the_usual_sales_follow(load_store, period_days, ages):
+    rows = [(add_days(day), code, 20) for day in range(-140, 0, period_days) for code in "abcdefgh"]
+    rows += [(add_days(-age), "a", 110) for age in ages]
+    store = load_store(rows, f"{'date' if period_days == 1 else 'week start'},product,units")
+    assert [sale.date for sale in store.list_bulk_sales()] == [add_days(-age) for age in ages]
+    assert get_orders(store)["a"]["mean_units"] == pytest.approx(140 / period_days, rel=0.02)
+
+
+def test_second_bulk_sale_is_left_out_only_at_origins_after_the_next_period():
+    history = create_history(np.full((100, 8), 20), 0)
+    history.units[90:92, 0] = 130
+    reader = FeatureTable(history).reader
+    is_used = [reader.read_window(np.arange(origin), 0, origin).is_used[0, 91] for origin in (92, 93)]
+    assert is_used == [1, 0]
 
 
 def forecast_after_dip(weak_days):

@@ -11,7 +11,7 @@ import pytest
 
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
-from fedkin.forecast.agent_state import load_or_create_secret
+from fedkin.forecast.agent_state import load_or_create_secret, record_secret
 from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME, recreate_initial_parameters
 from fedkin.protocol.errors import UnavailableError
 from fedkin.protocol.schema import compute_digest
@@ -185,7 +185,8 @@ def test_only_a_copied_first_model_excuses_the_lost_secret_of_an_earlier_agent(s
     for path in [*store.directory.glob("new.state/secret.*"), store.directory / "new.secret"]:
         path.unlink()
     paths = store.directory / "new.state" / "secret.msgpack", store.directory / "new.secret"
-    load_or_create_secret(*paths, has_uploaded=True)
+    record_secret(paths[0])
+    load_or_create_secret(*paths)
     paths[0].with_suffix(".created").unlink()
     for path in store.directory.glob("new.state/state.[01]"):
         content = json.dumps(

@@ -149,7 +149,7 @@ def test_damaged_copy_of_the_secret_is_replaced_only_by_the_original(tmp_path):
     path.unlink()
     copy_path.write_bytes(b"damaged")
     with pytest.raises(ConfigurationError, match="cannot read"):
-        load_or_create_secret(path, copy_path, has_uploaded=True)
+        load_or_create_secret(path, copy_path)
     assert copy_path.read_bytes() == b"damaged"
 
 

@@ -121,8 +121,6 @@ class Cycle:
         self.candidates: dict[str, Candidate] = {}
         self._fingerprint: Parameters = {}
         self._has_forecast = self._has_secret = False
-        self._has_forgotten_uploads = False
-        """Whether the cluster knows uploads of this store, although the state directory had no model."""
         self._warnings = [f"rows left out: {issue}" for issue in sales.left_out]
         self._warnings += [f"values ignored: {issue}" for issue in sales.ignored_values] + sales.warnings
         self.permanent_error: FedkinError | None = None
@@ -195,12 +193,11 @@ class Cycle:
             sequence = (
                 status.highest_sequence if status.restored_sequence is None else status.restored_sequence
             )
-        self._has_forgotten_uploads = sequence > 0 and "cloud" not in self.candidates
-        if self._has_forgotten_uploads:  # The saved model would hide that from the next cycle.
-            with self._report_errors("not saved"):
-                record_secret(self._secret_path)
+        has_forgotten_uploads = sequence > 0 and "cloud" not in self.candidates
         if model.replacement or not model.lineage:  # It has no input that this store has trained since.
             self._discard_models(model.version, "head office")
+        if has_forgotten_uploads:  # If this fails, there is no cloud model, and so no secret is created.
+            record_secret(self._secret_path)
         self._keep_model("cloud", model)
 
     def _discard_models(self, version: int, cause: str) -> None:
@@ -230,9 +227,7 @@ class Cycle:
     def _load_secret(self) -> StoreSecret | None:
         settings, path, secret = self._settings, self._secret_path, None
         with self._report_errors("not synced"):
-            secret = load_or_create_secret(
-                path, settings.secret_copy_path, self._catalog.products, self._has_forgotten_uploads
-            )
+            secret = load_or_create_secret(path, settings.secret_copy_path, self._catalog.products)
         if secret is not None and secret.copy_error:
             self._warnings.append(
                 f"the store's secret has no copy, and would be lost with the state directory: "

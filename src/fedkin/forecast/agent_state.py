@@ -100,12 +100,12 @@ def open_state(
 
 
 def load_or_create_secret(
-    path: Path, copy_path: Path | None = None, products: Sequence[str] = (), has_uploaded: bool = False
+    path: Path, copy_path: Path | None = None, products: Sequence[str] = ()
 ) -> StoreSecret:
     """Return the secret that chooses the shared products and the noise, from `path` or else `copy_path`.
 
     A secret of format 1 chose products by their index in the catalog `products`, and keeps that choice.
-    `has_uploaded` says that the store must have had a secret, as does the marker beside `path`.
+    After `record_secret`, a new secret is a replacement.
     """
     loaded: dict[Path | None, _SecretFile | None] = {}
     errors = []
@@ -122,7 +122,7 @@ def load_or_create_secret(
     content = min(filter(None, (stored, copied)), key=lambda each: each.is_replacement, default=None)
     is_new = content is None
     if content is None:
-        is_lost = has_uploaded or os.path.exists(path.with_suffix(_MARKER_SUFFIX))
+        is_lost = os.path.exists(path.with_suffix(_MARKER_SUFFIX))
         content = _SecretFile(secrets.token_bytes(SECRET_SIZE_BYTES), is_replacement=is_lost)
     elif content.format_version == 1:
         content = _SecretFile(content.secret, list(map(normalize_code, products)))

@@ -64,6 +64,22 @@ def find_bulk_sales(history: SalesHistory) -> BulkSales:
     return _remove_resumed_sales(history, BulkSales(*map(np.concatenate, zip(*parts, strict=True))))
 
 
+def find_second_bulk_sales(history: SalesHistory, first: BulkSales) -> tuple[BulkSales, Indexes]:
+    """Return the peaks directly after `first` that began no rise, and the first origin that shows each."""
+    cells, seconds = set(zip(first.periods.tolist(), first.columns.tolist(), strict=True)), []
+    for index, (period, column, usual_units) in enumerate(zip(*first, strict=True)):
+        rows = period + np.flatnonzero(~np.isnan(history.units[period:, column]))[:3]
+        if len(rows) < 3 or (rows[1], column) in cells:
+            continue
+        excesses = history.units[rows, column] - usual_units
+        promotions, prices = history.promotions[rows, column], history.prices[rows, column]
+        is_offer = promotions[1] > promotions[0] or prices[1] < _MIN_PRICE_RATIO * prices[0]
+        if excesses[1] > excesses[0] / 2 and excesses[2] < excesses[:2].min() / 4 and not is_offer:
+            seconds.append((index, rows[1], rows[2] + 1))
+    indexes, periods, origins = np.array(seconds, np.int64).reshape(-1, 3).T
+    return BulkSales(periods, first.columns[indexes], first.usual_units[indexes]), origins
+
+
 def _remove_resumed_sales(history: SalesHistory, peaks: BulkSales) -> BulkSales:
     """Remove the `peaks` that are high only against the zeros of a stock-out or an off-season.
 

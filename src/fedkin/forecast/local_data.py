@@ -10,7 +10,7 @@ import numpy as np
 import polars as pl
 
 from fedkin.forecast.accuracy import compute_bias, compute_wape, flag_disagreements, forecast_seasonal_naive
-from fedkin.forecast.bulk_sales import clear_bulk_prices, find_bulk_sales
+from fedkin.forecast.bulk_sales import BulkSales, clear_bulk_prices, find_bulk_sales
 from fedkin.forecast.catalog import Catalog, normalize_code
 from fedkin.forecast.closures import predict_closures
 from fedkin.forecast.features import FeatureTable
@@ -171,13 +171,17 @@ class LocalData:
         }
 
     def list_bulk_sales(self) -> list[BulkSale]:
-        periods, columns, usual_units = self._table.reader.bulk_sales
+        reader = self._table.reader
+        seconds = reader.list_second_bulk_sales(self._table.history.period_count)
+        pairs = zip(reader.bulk_sales, seconds, strict=True)
+        periods, columns, usual_units = BulkSales._make(map(np.concatenate, pairs))
         products, dates = (
             [self.products[column] for column in columns],
             self.history.get_dates(periods).tolist(),
         )
         units = _round_units(self.history.units[periods, columns])
-        return list(map(BulkSale, products, dates, units, _round_units(usual_units)))
+        sales = map(BulkSale, products, dates, units, _round_units(usual_units))
+        return sorted(sales, key=lambda sale: sale.date)
 
     def count_unexplained_days(self, today: datetime.date) -> int:
         """Return the days between the last sale and `today` that no regular or stated closure explains."""

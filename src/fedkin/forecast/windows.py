@@ -6,7 +6,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from fedkin.forecast.availability import ZeroRuns
-from fedkin.forecast.bulk_sales import clear_bulk_prices, find_bulk_sales
+from fedkin.forecast.bulk_sales import BulkSales, clear_bulk_prices, find_bulk_sales, find_second_bulk_sales
 from fedkin.forecast.calendar_features import CalendarFeatures
 from fedkin.forecast.closures import PartialWeeks
 from fedkin.forecast.history import MAX_HORIZON, Floats, Indexes, SalesHistory
@@ -42,6 +42,7 @@ class WindowReader:
         self.units = _resize_rows(history.units, row_count, np.nan)
         self.bulk_sales = find_bulk_sales(history)
         self.units[self.bulk_sales.periods, self.bulk_sales.columns] = np.nan
+        self._second_peaks, self._confirming_origins = find_second_bulk_sales(history, self.bulk_sales)
         self.promotions = _resize_rows(history.promotions, row_count, 0)
         self.promotion_kinds = np.zeros(self.promotions.shape, np.uint8)
         if history.promotion_kinds is not None:
@@ -59,6 +60,9 @@ class WindowReader:
         reader = copy.copy(self)
         reader.priors = priors
         return reader
+
+    def list_second_bulk_sales(self, origin: int) -> BulkSales:
+        return BulkSales._make(values[self._confirming_origins <= origin] for values in self._second_peaks)
 
     def read_log_indexes(self, periods: Indexes) -> Floats:
         if (priors := self.priors) is None:
@@ -79,6 +83,9 @@ class WindowReader:
         )
         is_used &= rows[:, None] != self._launches.list_ignored_periods(origin)
         is_used[np.isin(rows, self._partial_weeks.list_periods(origin))] = False
+        seconds = self.list_second_bulk_sales(origin)
+        indexes, matches = np.nonzero(rows[:, None] == seconds.periods)
+        is_used[indexes, seconds.columns[matches]] = False
         if origin:
             is_used &= ~self.zero_runs.find_unavailable_cells(int(rows[0]), origin)[rows - rows[0]]
         # The dates' covariates are the same for all products, and copying is faster than indexing.
