@@ -15,3 +15,6 @@
 **Cost.** Such files need one answer. With 6,000,000 rows the CPU time was unchanged (12.1 against 12.3 s for daily rows, 24 against 27 s for receipts; one run each on a busy machine). The four public chains read as before.
 
 **Regressions,** found by an independent tester (a model) of this fix. A tab's second round, with its time in the date column, and a till with a number counted as copies, which a saved answer deleted. Both are part of a row's identity now. A store with few single sales a day passed for daily totals, so days without a repetition count only if chance would give one. A repeated day whose average price has changed stays summed, since a markdown has the same rows.
+
+**Further finds** of an independent tester (a model) of the clients. Any column of whole numbers counted as a till, so an amount in yen or a row id hid a repeated day. A till now has at most 10 numbers (`test_partly_repeated_day_beside_a_column_of_whole_numbers_gets_a_question`).
+A copied day of 1,000 scans had too few different units for the question, which 20 different sales now raise too (`test_copied_day_of_single_units_gets_a_question`).

@@ -387,3 +387,43 @@ def test_few_unreadable_sales_are_refused_only_if_they_hide_a_recent_day_or_prod
     result = inspect_file(write_lines(tmp_path / "sales.csv", lines))
     assert result.exit_code == is_refused, result.output
     assert ("are unreadable" if is_refused else "rows left out") in result.output
+
+
+def test_copied_day_of_single_units_gets_a_question(tmp_path):
+    lines = [f"{date} 9:{minute // 2:02d},P{minute // 3},1" for date in DATES for minute in range(100)]
+    assert check_answers(write_lines(tmp_path / "sales.csv", lines + lines[-100:])) == [1300, 1200]
+
+
+@pytest.mark.parametrize("header", ["Amount", "Row"])
+def test_partly_repeated_day_beside_a_column_of_whole_numbers_gets_a_question(tmp_path, header):
+    units, days = draw_units(np.random.default_rng(0)), range(len(DATES))
+    lines = format_rows(units, days[:-1]) + format_rows(units // 2, [-1], range(3)) + format_rows(units, [-1])
+    numbers = [120 * int(line.split(",")[2]) for line in lines] if header == "Amount" else range(len(lines))
+    rows = [f"{line},{number}" for line, number in zip(lines, numbers, strict=True)]
+    (path := tmp_path / "sales.csv").write_text("\n".join([f"{HEADER},{header}", *rows, ""]))
+    assert check_answers(path)[0] == units.sum()
+
+
+def write_receipts(path, header, values, repeated_count):
+    """Write 20 receipts of 1 to 3 products. Four repeat their first `repeated_count` under another value."""
+    lines = []
+    for receipt_index in range(20):
+        cells = [
+            f"{DATES[receipt_index // 5]},P{index},1,R{receipt_index}"
+            for index in range(1 + receipt_index % 3)
+        ]
+        lines += [f"{each},{values[0]}" for each in cells]
+        lines += [f"{each},{values[1]}" for each in cells[:repeated_count] if receipt_index % 5 == 0]
+    path.write_text("\n".join([f"{HEADER},receipt,{header}", *lines, ""]))
+    return len(lines)
+
+
+@pytest.mark.parametrize("values", [("0.00", "1.00"), ("none", "second half price")])
+def test_second_item_with_a_discount_is_no_copy(tmp_path, values):
+    total = write_receipts(path := tmp_path / "sales.csv", "Discount", values, 1)
+    assert read_total(path) == read_total(path, "--copies lines=drop") == total
+
+
+def test_whole_receipts_under_a_second_value_of_any_column_get_a_question(tmp_path):
+    total = write_receipts(path := tmp_path / "sales.csv", "Maksu", ("7001", "7002"), 3)
+    assert check_answers(path) == [39, total]

@@ -1,6 +1,7 @@
 """Asks about rows that may be copies of others in their block, which no header or title separates."""
 
 import math
+import re
 from collections.abc import Sequence
 
 import polars as pl
@@ -11,8 +12,10 @@ from fedkin.forecast.sales.questions import Question
 from fedkin.forecast.sales.result import RowIssue, remove_rows
 from fedkin.forecast.sales.text_columns import match_pattern
 
-# With fewer different units, every line of a day's receipts can occur twice by chance.
-MIN_DISTINCT_UNITS_COUNT = 4
+# With fewer different units and fewer different sales, every line of a day can occur twice by chance.
+MIN_DISTINCT_UNITS_COUNT, _MIN_DISTINCT_SALE_COUNT = 4, 20
+_MAX_TILL_COUNT = 10
+_PAYMENT_PATTERN = re.compile(r"pay|tender|zahl|paiement|pago|pagam|betaa?l", re.IGNORECASE)
 # Single sales can repeat fewer products of a day by chance, and leave fewer days without any repetition.
 _MIN_REPEATED_PRODUCT_COUNT, _MIN_PLAIN_DAY_SHARE = 5, 1 / 3
 _DAILY_TOTALS_DAY_SHARE = 2 / 3
@@ -38,9 +41,11 @@ def remove_repeated_rows(
         reason = "an earlier row of its receipt, above other receipts"
         rows, removed = remove_copies(rows, is_copy, "rows", reason, options)
     else:
-        # A till or a line has a whole number. An amount has decimals, and rises with the units.
+        # A till has one of a few whole numbers. Amounts, counts and row ids differ between copies.
         numbers = [
-            name for name in map(str, columns.number_indexes) if not match_pattern(rows[name], "[.,]").any()
+            name
+            for name in map(str, columns.number_indexes)
+            if rows[name].n_unique() <= _MAX_TILL_COUNT and not match_pattern(rows[name], "[.,]").any()
         ]
         labels = [*map(str, (*columns.kinds, *columns.text_indexes)), *numbers]
         is_copy = _find_repeated_totals(rows, block_rows, labels)
@@ -61,7 +66,7 @@ def remove_repeated_rows(
         lines = lines.filter(is_examined, pl.col("units") != 0, pl.col("value").is_not_null())
         if not (copies := _find_repeated_ids(lines)).is_empty():
             reason = f"an earlier row with the same {header!r}"
-        elif rows["receipt"].count() and not (copies := _find_joined_lines(lines)).is_empty():
+        elif rows["receipt"].count() and not (copies := _find_joined_lines(lines, header)).is_empty():
             reason = f"the same line in its receipt, under another {header!r}"
         else:
             continue
@@ -102,7 +107,8 @@ def _remove_repeated_days(rows: pl.DataFrame, options: SalesOptions) -> tuple[pl
     """Ask about a day that occurs several times, as after appending an export without its header."""
     keys = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
     days = _count_copies(rows, keys, pl.col("units").is_not_null()).filter(
-        pl.col("copy_counts").list.sum() == pl.col("len"), pl.col("units") >= MIN_DISTINCT_UNITS_COUNT
+        pl.col("copy_counts").list.sum() == pl.col("len"),
+        (pl.col("units") >= MIN_DISTINCT_UNITS_COUNT) | (pl.col("sale_count") >= _MIN_DISTINCT_SALE_COUNT),
     )
     counts = {
         date: count
@@ -189,12 +195,20 @@ def _find_repeated_ids(lines: pl.DataFrame) -> pl.DataFrame:
     return lines.filter(~is_first) if distinct.select(is_id | is_line_number).item() else lines.clear()
 
 
-def _find_joined_lines(lines: pl.DataFrame) -> pl.DataFrame:
-    """Return the rows under a receipt's later `value`, such as a second payment, if most repeat lines."""
+def _find_joined_lines(lines: pl.DataFrame, header: str) -> pl.DataFrame:
+    """Return the rows under a receipt's later `value`, such as a second payment, if most repeat lines.
+
+    A second item has another discount or id too, so under other headers whole receipts must repeat.
+    """
     is_later = pl.col("value") != pl.col("value").first().over("receipt")
+    lines = lines.with_columns(line_count=pl.col("key").n_unique().over("receipt"))
     is_repeated = pl.col("key").is_in(lines.filter(~is_later)["key"].implode())
     later = lines.filter(is_later)
     joined = later.filter(is_repeated.all().over("receipt"))
+    if not _PAYMENT_PATTERN.search(header):
+        joined = joined.filter(pl.col("key").n_unique().over("receipt") == pl.col("line_count"))
+        counts = [each.filter(pl.col("line_count") > 1)["receipt"].n_unique() for each in (joined, later)]
+        return joined if counts[0] > _MIN_JOINED_RECEIPT_SHARE * counts[1] else lines.clear()
     is_usual = joined["receipt"].n_unique() >= _MIN_JOINED_RECEIPT_SHARE * later["receipt"].n_unique()
     return joined if is_usual else lines.clear()
 
@@ -207,6 +221,7 @@ def _count_copies(rows: pl.DataFrame, keys: pl.Series, is_counted: pl.Expr) -> p
     )
     copies = copies.group_by("date").agg(
         pl.n_unique("units"),
+        sale_count=pl.col("key").filter(pl.col("units") != 0).n_unique(),
         copy_counts=pl.col("key").unique_counts(),
         is_restarted=(pl.col("is_copy").cum_max() == pl.col("is_copy")).all(),
     )

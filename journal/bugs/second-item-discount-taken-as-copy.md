@@ -1,0 +1,13 @@
+# A second item at half price was taken for a second payment
+
+**Found by** an independent tester (a model) of the clients and the store agent. Release 0.5.0 did not have the bug.
+
+**Symptom.** A file got a question once such an offer began. With a saved answer that drops copies, its total was 16,632 for 16,734.
+
+**Cause.** Any column with another value on a repeated line passed for a payment.
+
+**Fix.** Under a header that names no payment, most of those receipts that have several products must repeat all their lines.
+
+**Cost.** A second payment under an unknown header is not noticed if only receipts of one product have it.
+
+**Tests.** `test_second_item_with_a_discount_is_no_copy`, `test_whole_receipts_under_a_second_value_of_any_column_get_a_question`.
