@@ -95,11 +95,12 @@ def test_discount_is_expected_only_where_it_recurs_or_lasts(reduced_days, expect
     [
         (28, 1.0, [1, 2, 2, 2, 2, 2, 2, 1]),
         (28, 2.0, [2, 2, 2, 2, 2, 2, 2, 1]),
-        (28, 0.5, [0.5, 1, 1, 1, 1, 1, 1, 0.5]),
+        (28, 0.5, [0.5, 2, 2, 2, 2, 2, 2, 1]),
+        (29, 1.0, [1, 1, 1, 1, 1, 1, 1, 0.5]),
         (29, 2.0, [1, 2, 2, 2, 2, 2, 2, 1]),
         (30, 3.0, [1, 2, 3, 3, 3, 3, 3, 1.5]),
     ],
-    ids=["discount", "omitted discount", "cut", "regular price", "rise"],
+    ids=["discount", "omitted discount", "deeper discount", "cut", "regular price", "rise"],
 )
 def test_known_price_keeps_a_recurring_discount_on_its_weekday(known_day, known_price, expected_prices):
     rows = [(day, 0, 1, 2.0 if day % 7 else 1.0, 0) for day in range(28)]
@@ -159,3 +160,20 @@ def test_plan_that_ends_a_discount_of_most_weekdays_raises_no_other_price(
     history = create_history([*rows, *plan]).fill_regular_prices(horizon=7)
     expected_prices = [planned_price] * weekday_count + [max(planned_price, 2.5)] * (7 - weekday_count)
     assert history.prices[28:35, 0] == pytest.approx(expected_prices)
+
+
+@pytest.mark.parametrize("day_count", range(56, 63))
+@pytest.mark.parametrize("missing_day", [None, 48])
+@pytest.mark.parametrize("week_prices", [[2] * 5 + [1.2] * 2, [1.2] * 2 + [2] * 5, [2] * 6 + [3]], ids=str)
+def test_weekday_prices_recur_whatever_the_length_of_the_history(week_prices, missing_day, day_count):
+    rows = [(day, 0, 1, week_prices[day % 7], 0) for day in range(day_count) if day != missing_day]
+    prices = create_history(rows).fill_regular_prices(horizon=7).prices[day_count:, 0]
+    assert prices == pytest.approx(np.roll(week_prices, -day_count))
+
+
+@pytest.mark.parametrize("day_count", range(56, 63))
+@pytest.mark.parametrize("step_ratio", [0.8, 1.1])
+def test_price_that_changes_every_week_has_no_weekday_discount(step_ratio, day_count):
+    rows = [(day, 0, 1, 2 * step_ratio ** max(0, (day - day_count + 25) // 7), 0) for day in range(day_count)]
+    prices = create_history(rows).fill_regular_prices(horizon=7).prices[day_count:, 0]
+    assert prices == pytest.approx([rows[-1][3]] * 7)

@@ -253,7 +253,9 @@ class SalesHistory:
             np.copyto(max_prices, np.fmax(top_prices, known_prices[period]), where=is_limited)
             # A plan changes the regular price as far as no ratio of its weekday explains it.
             candidates = known_prices[period] / weekday_ratios
-            regular_prices = np.fmin(np.fmax(regular_prices, candidates.min(axis=0)), candidates.max(axis=0))
+            # On the weekday of a recurring discount, a lower price is a deeper discount.
+            ceilings = np.where(weekday_ratios[0] < 0.99, np.nan, candidates.max(axis=0))
+            regular_prices = np.fmin(np.fmax(regular_prices, candidates.min(axis=0)), ceilings)
             is_unplanned = np.isnan(prices[period]) & (promotions[period] == 0)
             expected_prices = np.fmin(regular_prices * weekday_ratios[0], max_prices)
             np.copyto(prices[period], expected_prices, where=is_unplanned)

@@ -18,11 +18,10 @@ def estimate_regular_prices(
     """
     if period_days == 7:
         return _select_last_known(prices, 1)[0], np.ones((1, 1, prices.shape[1]), np.float32)
-    padding = (7 * _WEEK_COUNT, -len(prices) % 7), (0, 0)
+    padding = (7 * (_WEEK_COUNT + 2), -len(prices) % 7), (0, 0)
     weeks = np.pad(prices, padding, constant_values=np.nan).reshape(-1, 7, prices.shape[1])
     # A weekday's discount recurs if it had one in each of the last three weeks with a price, or in both.
-    ratios = np.asarray(weeks / np.fmax.reduce(weeks, axis=1, keepdims=True), np.float32)[-_WEEK_COUNT:]
-    ratios = np.sort(_select_last_known(ratios, 3), axis=0)
+    ratios = np.sort(_select_last_known(_compare_with_week(weeks[-_WEEK_COUNT - 2 :]), 3), axis=0)
     is_recurring = (ratios[1] < 1) & (ratios[2] != 1)
     ratios = np.where(is_recurring, ratios[[1, 0]], 1)
     ratios /= np.median(ratios[0], axis=0)
@@ -42,6 +41,18 @@ def estimate_regular_prices(
     is_temporary = is_cut.any(axis=0) | (prices[-1] > _MIN_MARKDOWN_RATIO * medians)
     regular_prices = np.where(is_temporary, np.fmax(medians, prices[-1]), prices[-1])
     return regular_prices, np.concatenate([ratios, np.ones_like(ratios[:1])])
+
+
+def _compare_with_week(weeks: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return all but the first two `weeks` (week, weekday, product) as ratios to the highest nearby price.
+
+    It must occur in the weeks before and after the day, so that a lasting change is no discount.
+    A day without a price, such as a future one, counts with that of a week earlier.
+    """
+    later_weeks = np.concatenate([weeks[1:], np.full_like(weeks[:1], np.nan)])
+    days = np.where(np.isnan(later_weeks), weeks, later_weeks).reshape(-1, weeks.shape[2])
+    maxima = np.fmax.reduce(sliding_window_view(days, 7, axis=0), axis=2)
+    return np.asarray(weeks[2:] / np.minimum(maxima[1:-7], maxima[7:-1]).reshape(weeks[2:].shape), np.float32)
 
 
 def _select_last_known(values: NDArray[np.float32], count: int) -> NDArray[np.float32]:
