@@ -173,8 +173,8 @@ class LocalData:
     def list_bulk_sales(self) -> list[BulkSale]:
         reader = self._table.reader
         seconds = reader.list_second_bulk_sales(self._table.history.period_count)
-        pairs = zip(reader.bulk_sales, seconds, strict=True)
-        periods, columns, usual_units = BulkSales._make(map(np.concatenate, pairs))
+        parts = [reader.bulk_sales, seconds]
+        periods, columns, usual_units = BulkSales._make(map(np.concatenate, zip(*parts, strict=True)))
         products, dates = (
             [self.products[column] for column in columns],
             self.history.get_dates(periods).tolist(),
