@@ -17,6 +17,6 @@
 | Lead | Why |
 |---|---|
 | A logged change with the time 2^62 makes backups undecodable | The route already refuses times beyond the permitted clock error |
-| The dashboard's cache and the rollback plans have one lock for all federations | Each bounds the CPU time of such reads, and serves its waiters in order. Named tokens have no rate limit, as the threat model says |
+| The dashboard's cache and the rollback plans have one lock for all federations | Each bounds the CPU time of such reads, and serves its waiters in order. A named token [has a rate limit](named-token-has-no-rate-limit.md) |
 | `audit uploads` counts a fragment that times out as unreadable | It was unreadable then, and the error is on the safe side. The timeouts now adapt to slow disks |
 | Each node judges a named token's expiry by its own clock | Ledger time stops during an outage, so it would extend tokens. access.md states it |

@@ -278,6 +278,20 @@ def test_two_federations_of_one_name_share_no_token_and_no_audit_entry(tmp_path)
         assert get_status(cluster, earlier_token, path="/v1/audit-log") == 401
 
 
+def test_named_token_above_its_rate_is_refused_and_can_be_revoked_by_another():
+    with LocalCluster(1, node_settings={"client_rate_per_s": 1}) as cluster:
+        cluster.create_federation("chain", create_parameters(size=4))
+        viewer = RawClient(cluster, cluster.admin.create_token("script", "viewer", federation="chain")[0])
+        owner, _ = cluster.admin.create_token("lab", "owner", federation="chain")
+        responses = (viewer.send("GET", "/v1/federations") for _ in range(1000))
+        next(each for each in responses if each.status != 200).assert_error(429, "rate_limited", "'script'")
+        assert get_status(cluster, owner) == 200
+        assert {get_status(cluster, cluster.admin_token) for _ in range(100)} == {200}
+        with AdminClient(cluster.endpoints, owner) as lab:
+            lab.revoke_token("script")
+        assert viewer.send("GET", "/v1/federations").status == 401
+
+
 def create_with_token(cluster, creator, name, **options):
     with AdminClient(cluster.endpoints, creator) as admin:
         return admin.create_token(name, "owner", **options)

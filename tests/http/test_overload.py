@@ -27,11 +27,13 @@ from tests.server.test_slow_blends import create_patched_command, enroll_client
 
 SHEDDING_STATEMENTS = """
 import os, sys
+from fedkin.server.http import retry_schedule
 from fedkin.server.http.admission import Admission
 def should_shed(self, federation, now):
     federation.retry_schedules["upload"].last_retry_time = now + 500
     return federation.name == "f" and os.path.exists(sys.argv[-1] + ".shed")
 Admission._should_shed = should_shed
+retry_schedule.BACKLOG_RESET_DELAY_S = float("inf")
 """
 FULL_QUEUE_STATEMENTS = """
 import os, sys

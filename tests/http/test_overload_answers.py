@@ -60,6 +60,28 @@ def test_stalled_requests_assign_no_retry_time_long_after_the_stall(clock, kind)
     assert max(delays_s) <= 10
 
 
+def test_slow_reads_assign_no_retry_time_long_after_they_end(clock):  # noqa: F811
+    """For 20 s, 200 reads arrive in each second, and four of the admitted ones succeed."""
+    admission = Admission(2**30, 1000.0, 8192)
+    federation = admission.register_request("f", 1)
+    reservations = [admission.admit(None, "read", 1, federation=federation) for _ in range(80)]
+    for _ in range(80):
+        clock.now += 0.25
+        admission.release(reservations.pop())
+        delays_s = [admission.reserve_retry_delay_s("read", federation) for _ in range(50)]
+    assert max(delays_s) < 30
+
+
+def test_retry_times_that_no_client_uses_do_not_delay_a_later_refusal():
+    """Clients that follow only `Retry-After` return early, and each of their attempts reserves a time."""
+    schedule = RetrySchedule()
+    for step in range(600):
+        schedule.record_completion(step / 10)
+        delay_s = schedule.reserve_delay_s(step / 10, 100)
+    assert delay_s > 100
+    assert schedule.reserve_delay_s(75) < 1
+
+
 def test_timeouts_do_not_count_as_the_service_rate():
     schedule = RetrySchedule()
     for now in range(100):

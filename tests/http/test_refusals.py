@@ -19,6 +19,7 @@ def create_application(delays_s):
     node = MagicMock(is_serving=0 in delays_s, get_queue_delays_s=lambda: delays_s, service=AsyncMock())
     node.config = MagicMock(node_index=0, public_endpoint=None, get_endpoint="https://node-{}".format)
     node.context.get_endpoint = node.config.get_endpoint
+    node.context.state.audit_log.max_entry_id = 0
     node.config.configure_mock(max_admitted_bytes=2**30, client_rate_per_s=1e9, client_upload_bytes_per_day=1)
     node.context.registry.runtimes, node.context.ledger_lag_s = {}, 0.0
     application = Application(node, 1, 4096)

@@ -59,14 +59,6 @@ def test_caller_without_a_token_cannot_tell_a_suspended_federation_from_a_missin
         check_behavior(suspended == missing, f"the statuses {suspended} and {missing} differ")
 
 
-@mark_known_issue("only clients have a rate")
-def test_requests_of_a_named_token_have_a_rate_limit():
-    with LocalCluster(1, node_settings={"client_rate_per_s": 1}) as cluster:
-        viewer = RawClient(cluster, cluster.admin.create_token("helpdesk", "viewer")[0])
-        statuses = {viewer.send("GET", "/v1/cluster").status for _ in range(1000)}
-        check_behavior(429 in statuses, "a viewer's token has no rate limit")
-
-
 @mark_known_issue("the full log drops the oldest entries of the token with the most")
 def test_ledger_keeps_an_audit_entry_beside_a_flood_that_no_node_refuses(monkeypatch, tmp_path):
     monkeypatch.setattr(audit_log, "MAX_LOG_BYTES", 20_000)

@@ -65,6 +65,24 @@ def test_receipt_does_not_wait_for_a_slow_blend():
             assert (response.json["code"], time.monotonic() - started_at < 7) == ("model_pending", True)
 
 
+@pytest.mark.parametrize("module_name", ["coordinator", "assembly"])
+def test_read_whose_blend_is_unfinished_at_its_timeout_gets_the_code_that_extends_a_call(module_name):
+    """The request and its blend each have a timeout."""
+    statements = f"""
+from fedkin.server import timeouts
+timeouts.BLEND_TIMEOUT_S = 300
+from fedkin.server.sync import {module_name} as module
+module.BLEND_TIMEOUT_S = 0.5
+"""
+    with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
+        client = enroll_client(cluster)
+        wait_until(lambda: client.send("PUT", "/uploads/1", create_body(1, 10)).status == 200, "it is saved")
+        with inject_fault(cluster, [0], "delay_blends"):
+            response = client.send("GET", "/model")
+        response.assert_error(503, "overloaded", "still being blended")
+        assert response.headers["Retry-After"] == "1"
+
+
 def test_slow_reads_do_not_block_the_uploads_of_another_federation():
     with LocalCluster(1, node_command=NO_TIMEOUT_COMMAND) as cluster, ThreadPoolExecutor(3) as executor:
         writer, *readers = (enroll_client(cluster, name) for name in "wabc")

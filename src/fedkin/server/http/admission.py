@@ -206,7 +206,9 @@ class Admission:
 
     def reserve_retry_delay_s(self, kind: RequestKind, federation: FederationLoad) -> float:
         """Assign a retry time to a request that was refused for overload."""
-        delay_s = federation.retry_schedules[kind].reserve_delay_s(now := time.monotonic())
+        delay_s = federation.retry_schedules[kind].reserve_delay_s(
+            now := time.monotonic(), is_read=kind == "read"
+        )
         self._update_shedding(federation, now)
         return delay_s
 

@@ -62,6 +62,7 @@ from fedkin.server.node import Node
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.authentication import authenticate, try_authenticate
 from fedkin.server.state.storage_usage import StorageLimitError
+from fedkin.server.sync.assembly import BlendTimeoutError
 from fedkin.server.timeouts import (
     DRAIN_BODY_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
@@ -318,6 +319,8 @@ class Application:
             return random.randint(1, 3)
         if not isinstance(error, OverloadedError):
             return random.randint(0, 1)
+        if isinstance(error, BlendTimeoutError):
+            return 1  # It has had its turn in the queue, and a late model is kept only briefly.
         if not request.is_authorized and not isinstance(error, QueueFullError):
             # Its federation is paused or importing, which says nothing about the node's backlog.
             return self._pause_schedule.reserve_delay_s(time.monotonic())

@@ -1,5 +1,6 @@
 """Admits the admin token and named tokens to the routes that their roles permit, and logs their requests."""
 
+import time
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -10,13 +11,16 @@ from fedkin.protocol.errors import (
     AuthenticationError,
     FedkinError,
     PermissionDeniedError,
+    RateLimitedError,
     UploadRefusedError,
 )
 from fedkin.protocol.names import hash_token
 from fedkin.protocol.transfer import MSGPACK_TYPE
 from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.http.admission import BURST_DURATION_S
 from fedkin.server.http.audit_entries import classify_route, create_entry, describe_request
 from fedkin.server.http.exchange import Request, Response, create_json_response, decode_json
+from fedkin.server.http.rate_limits import RateLimiter
 from fedkin.server.http.routing import Handler, Route, route
 from fedkin.server.node import Node
 from fedkin.server.operations.audit_log import AuditWriter, OpenEntry
@@ -24,11 +28,16 @@ from fedkin.server.state.authentication import authenticate_renewal, find_admin_
 from fedkin.server.state.principals import Principal, authenticate_principal, is_principal_token
 from fedkin.server.state.visibility import filter_archive_error, is_federation_request
 
+NAMED_TOKEN_RATE_FACTOR = 10
+"""A named token may send this many times a client's requests, since one command can act for a whole fleet."""
+
 
 class Guard:
     def __init__(self, node: Node) -> None:
         self._node = node
         self.audit_writer = AuditWriter(node.context)
+        self._rate_per_s = NAMED_TOKEN_RATE_FACTOR * max(1.0, node.config.client_rate_per_s)
+        self._rate_limiter = RateLimiter(self._rate_per_s, BURST_DURATION_S * self._rate_per_s)
 
     @route("GET", "/v1/audit-log", "owner", AuditPage, query=("after_id",), is_filtered=True)
     async def read_audit_log(self, request: Request) -> Response:
@@ -60,6 +69,11 @@ class Guard:
         allows_stale = route.role == "viewer" and not node.is_serving
         principal = await authenticate_principal(node.context, request.token, allows_stale=allows_stale)
         check_permission(principal, route, request.parameters.get("federation"))
+        if principal.token_id and not self._rate_limiter.try_acquire(principal.token_id, time.monotonic()):
+            raise RateLimitedError(
+                f"token {principal.name!r} exceeds {self._rate_per_s:g} requests a second, which "
+                "client_rate_per_s sets"
+            )
         request.principal = principal
         is_federation_request.set(principal.federation is not None)
         if route.admits_client:

@@ -16,6 +16,8 @@ INITIAL_RETRY_INTERVAL_S = 0.001
 BACKLOG_RESET_DELAY_S = 10.0
 MIN_STALL_DELAY_S = 4.0
 """While most requests fail, a delay is at most this, or half of the backlog's age."""
+MIN_READ_DELAY_LIMIT_S = 20.0
+"""The same for reads that succeed. Their rate jumps once a cache is warm or a lost slice is decoded."""
 
 
 class ServiceRate:
@@ -57,17 +59,24 @@ class RetrySchedule:
             self._rate.record_completion(now, now - self._refused_at < 2 * FAILURE_TIMEOUT_S)
 
     def reserve_delay_s(
-        self, now: float, request_count: int = 1, max_delay_s: float = MAX_RETRY_DELAY_S
+        self,
+        now: float,
+        request_count: int = 1,
+        max_delay_s: float = MAX_RETRY_DELAY_S,
+        *,
+        is_read: bool = False,
     ) -> float:
         """Return the delay of the last of `request_count` refused requests.
 
         Those beyond `max_delay_s` get no reservation, and return before the reserved times are used up.
-        While most requests fail, the present rate does not predict a distant time.
+        While most requests fail, and for reads, the present rate does not predict a distant time.
         """
-        if now - max(self._refused_at, self.last_retry_time) > BACKLOG_RESET_DELAY_S:
+        if now - self._refused_at > BACKLOG_RESET_DELAY_S:  # Real retries would have kept the queue full.
             self._rate, self._started_at = ServiceRate(INITIAL_RETRY_INTERVAL_S, 0), now
-        if self._failure_fraction > 1 / 2:
-            max_delay_s = min(max_delay_s, max(MIN_STALL_DELAY_S, (now - self._started_at) / 2))
+            self.last_retry_time = now
+        if (is_stalled := self._failure_fraction > 1 / 2) or is_read:
+            min_limit_s = MIN_STALL_DELAY_S if is_stalled else MIN_READ_DELAY_LIMIT_S
+            max_delay_s = min(max_delay_s, max(min_limit_s, (now - self._started_at) / 2))
         self._refused_at = now
         delay_s = max(self.last_retry_time - now, MIN_RETRY_DELAY_S) + request_count * self.retry_interval_s
         self.last_retry_time = max(self.last_retry_time, now + min(delay_s, max_delay_s))

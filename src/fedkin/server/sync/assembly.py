@@ -16,7 +16,7 @@ from prometheus_client import Counter
 from fedkin.cluster.network.peers import HEARTBEAT_INTERVAL_S, PeerStatus
 from fedkin.compiled.digests import compute_digests
 from fedkin.compiled.memory import Integers, copy_ranges, get_address, get_row_addresses
-from fedkin.protocol.errors import FedkinError, UnavailableError
+from fedkin.protocol.errors import FedkinError, OverloadedError, UnavailableError
 from fedkin.protocol.schema import Bytes
 from fedkin.server.holder.codec import get_slice_size
 from fedkin.server.holder.frames import BlendReply, BlendRequest, BlendRows, InputState, allocate_outputs
@@ -45,6 +45,13 @@ _MAX_SEPARATED_COUNT = 2
 _BLEND_RETRIES = Counter(
     "fedkin_blend_retries", "Further requests for a blend, after a holder declined or was late.", ["cause"]
 )
+
+
+class BlendTimeoutError(OverloadedError):
+    """Running nodes still work on the blend. Unlike `unavailable`, this code extends a client's call."""
+
+    def __init__(self, duration_s: float) -> None:
+        super().__init__(f"the model is still being blended after {duration_s:.0f} s")
 
 
 class ModelBytes(NamedTuple):
@@ -390,6 +397,8 @@ class Assembly:
         if lost_ids := self._lost_ids & {plan.own_input[1], *(upload.upload_id for upload in plan.neighbors)}:
             row.runtime.exclude_uploads(upload for upload in plan.neighbors if upload.upload_id in lost_ids)
             return UploadLostError(sorted(lost_ids))
+        if all(self._slices[index].pending_nodes for index in self._open_indexes):
+            return BlendTimeoutError(time.monotonic() - self._started_at)
         return UnavailableError("the nodes that hold its inputs are catching up or unreachable")
 
 

@@ -3,11 +3,11 @@
 import asyncio
 from dataclasses import dataclass, field
 
-from fedkin.protocol.errors import FedkinError, UnavailableError
+from fedkin.protocol.errors import FedkinError
 from fedkin.protocol.schema import MAX_PAYLOAD_BYTES
 from fedkin.server.runtime.tracebacks import drop_traceback
 from fedkin.server.state.federations import FederationRuntime
-from fedkin.server.sync.assembly import ModelBytes
+from fedkin.server.sync.assembly import BlendTimeoutError, ModelBytes
 from fedkin.server.sync.plan import BlendPlan, ModelDraft
 from fedkin.server.timeouts import LATE_MODEL_RETENTION_S
 
@@ -33,7 +33,7 @@ class PendingBlend:
             async with asyncio.timeout(timeout_s):
                 await self.is_finished.wait()
         except TimeoutError:
-            raise UnavailableError(f"the model is still being blended after {timeout_s:.0f} s") from None
+            raise BlendTimeoutError(timeout_s) from None
         finally:
             self.waiter_count -= 1
         if isinstance(self.model, Exception):
