@@ -17,7 +17,9 @@ SERVING = PeerStatus(is_serving=True, has_joined=True, has_quorum=True)
 
 @pytest.fixture
 def list_trimmed_positions(monkeypatch, tmp_path):
-    async def run_trimmer(first_status, interval_count, own_status=SERVING, standby_status=SERVING):
+    async def run_trimmer(
+        first_status, interval_count, own_status=SERVING, standby_status=SERVING, interval_bytes=0
+    ):
         """Run node 1 of 3. Nodes 1 and 2 sync one more position in each trim interval, and node 0 none."""
         statuses, positions = {0: first_status, 1: own_status}, []
 
@@ -26,9 +28,9 @@ def list_trimmed_positions(monkeypatch, tmp_path):
             positions.append(position)
 
         context = SimpleNamespace(
-            config=SimpleNamespace(node_index=1, data_path=tmp_path),
+            config=SimpleNamespace(node_index=1, data_path=tmp_path, etcd_quota_bytes=1000),
             state=create_state(3),
-            ledger=SimpleNamespace(log=SimpleNamespace(trim=trim)),
+            ledger=SimpleNamespace(log=SimpleNamespace(trim=trim), applied_bytes=10**6),
             peers=SimpleNamespace(
                 get_status=statuses.get,
                 get_statuses=statuses.copy,
@@ -47,6 +49,7 @@ def list_trimmed_positions(monkeypatch, tmp_path):
                 if (position := statuses[1].synced_position + 1) > interval_count:
                     raise TimeoutError
                 statuses[1] = statuses[2] = replace(statuses[1], synced_position=position)
+                context.ledger.applied_bytes += interval_bytes
 
         to_thread = AsyncMock(side_effect=lambda function, *arguments: function(*arguments))
         module = SimpleNamespace(sleep=advance_time, to_thread=to_thread, TaskGroup=asyncio.TaskGroup)
@@ -68,6 +71,12 @@ async def test_log_is_kept_for_a_limited_time_while_a_node_restores_a_snapshot(l
     status = PeerStatus(is_restoring=True)
     assert await list_trimmed_positions(status, 300) == []
     assert (await list_trimmed_positions(status, 400))[-1] == 389
+
+
+async def test_log_is_not_kept_for_a_restoring_node_until_it_exceeds_the_quota(list_trimmed_positions):
+    status = PeerStatus(is_restoring=True)
+    assert await list_trimmed_positions(status, 45, interval_bytes=10) == []
+    assert await list_trimmed_positions(status, 70, interval_bytes=10) != []
 
 
 async def test_log_is_kept_while_a_standby_restores_a_snapshot(list_trimmed_positions):

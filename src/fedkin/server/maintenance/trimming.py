@@ -28,6 +28,8 @@ _BOUND_FILE_NAME = "trim-bound.1"
 _LAGGING_TRIM_COUNT = 12
 # It waits this many more for a node that copies a snapshot, which would otherwise be too old on arrival.
 _RESTORING_TRIM_COUNT = 360
+# The wait also ends after entries of this part of `etcd_quota_bytes`, at which all uploads would be refused.
+_MAX_RESTORING_QUOTA_USAGE = 0.5
 
 
 def read_trim_bound(data_path: Path) -> int:
@@ -57,7 +59,8 @@ class LogTrimmer:
         saved_bound = await asyncio.to_thread(read_trim_bound, data_path)
         min_bound = min(saved_bound or MAX_COUNTER, context.state.cluster.position)
         quorum_positions: deque[int] = deque([0], maxlen=_LAGGING_TRIM_COUNT)
-        restoring_count = 0
+        restoring_count, start_bytes = 0, context.ledger.applied_bytes
+        max_kept_bytes = _MAX_RESTORING_QUOTA_USAGE * context.config.etcd_quota_bytes
         while True:
             await asyncio.sleep(TRIM_INTERVAL_S)
             statuses = self._list_statuses()
@@ -66,7 +69,12 @@ class LogTrimmer:
                 *context.peers.get_inactive_statuses().values(),
             )
             restoring_count = restoring_count + 1 if any(each.is_restoring for each in linked_statuses) else 0
-            if 0 < restoring_count <= _RESTORING_TRIM_COUNT:
+            if not restoring_count:
+                start_bytes = context.ledger.applied_bytes
+            elif (
+                restoring_count <= _RESTORING_TRIM_COUNT
+                and context.ledger.applied_bytes - start_bytes < max_kept_bytes
+            ):
                 continue
             # A log that has run out of space accepts no progress record, so heartbeats count too.
             synced_positions = [
