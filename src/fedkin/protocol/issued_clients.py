@@ -1,11 +1,11 @@
 """Finds the client tokens that named tokens have issued. Only the audit log records their issuers."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 from fedkin.protocol.archive import PendingChanges
 from fedkin.protocol.audit_log import AuditEntry
 from fedkin.protocol.errors import AuthenticationError, ConflictError, InvalidRequestError, NotFoundError
-from fedkin.protocol.tokens import TokenInfo
+from fedkin.protocol.tokens import TokenInfo, find_created_name
 
 _REFUSAL_CODES = {
     each.code for each in (AuthenticationError, ConflictError, InvalidRequestError, NotFoundError)
@@ -30,7 +30,7 @@ class TokenRevocationStatus(PendingChanges, frozen=True):
 def list_issued_clients(
     token: TokenInfo,
     descendants: Iterable[TokenInfo],
-    tokens: Iterable[TokenInfo],
+    tokens: Collection[TokenInfo],
     entries: Iterable[AuditEntry],
     select_valid_ids: SelectValidIds,
 ) -> tuple[ClientIds, ClientIds]:
@@ -38,17 +38,25 @@ def list_issued_clients(
 
     A client is listed until its revocation, or a rotation by another token. A renewal ends nothing.
     Those of `tokens` that have the same name count too, since no command can name an earlier one.
+    A token that the cluster has dropped from `tokens` is recognized by its name.
     """
     namesakes = (each for each in tokens if (each.name, each.federation) == (token.name, token.federation))
     token_ids = {each.token_id for each in (*namesakes, *descendants)}
+    listed_ids, names = {None, *(each.token_id for each in tokens)}, {(token.name, token.federation)}
     logged_ids, moved_keys = dict[tuple[str, str], set[str]](), set()
     for entry in entries:
         key = entry.federation or "", entry.origin_id
         if entry.outcome in _REFUSAL_CODES:
             continue
-        if entry.operation == "change_phase" and entry.has_detail("phase", "moved"):
+        is_own = entry.token_id in token_ids or (
+            entry.token_id not in listed_ids
+            and not names.isdisjoint([(entry.actor, None), (entry.actor, entry.federation)])
+        )
+        if is_own and (name := find_created_name(entry)):
+            names.add((name, entry.federation))
+        elif entry.operation == "change_phase" and entry.has_detail("phase", "moved"):
             moved_keys.add(key)
-        elif entry.operation == "set_credentials" and entry.token_id in token_ids:
+        elif entry.operation == "set_credentials" and is_own:
             logged_ids.setdefault(key, set()).update(entry.client_ids)
         elif (entry.operation, entry.outcome) == ("set_credentials", "ok") and entry.has_detail(
             "replace", True

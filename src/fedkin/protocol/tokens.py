@@ -54,6 +54,12 @@ def generate_named_token() -> str:
     return NAMED_TOKEN_PREFIX + secrets.token_urlsafe(32)
 
 
+def find_created_name(entry: AuditEntry) -> str | None:
+    """Return None unless `entry` is a request to create a token."""
+    match = _NAME_FIELD_PATTERN.search(entry.details) if entry.operation == "create_token" else None
+    return match[1] if match else None
+
+
 def list_descendants(
     tokens: Sequence[TokenInfo], ancestor_ids: Collection[str], entries: Iterable[AuditEntry]
 ) -> list[TokenInfo]:
@@ -65,8 +71,8 @@ def list_descendants(
     creations: dict[tuple[str | None, str | None, str], list[AuditEntry]] = {}
     needs_entries = any(not each.creator_id and each.created_by != ADMIN_TOKEN_NAME for each in tokens)
     for entry in entries if needs_entries else ():
-        if entry.operation == "create_token" and (match := _NAME_FIELD_PATTERN.search(entry.details)):
-            creations.setdefault((entry.actor, entry.federation, match[1]), []).append(entry)
+        if (name := find_created_name(entry)) is not None:
+            creations.setdefault((entry.actor, entry.federation, name), []).append(entry)
     lineage_ids: set[str | None] = set(ancestor_ids)
     owner_ids: dict[tuple[str | None, str], str] = {}
     descendants = []
