@@ -15,3 +15,8 @@ the same units. The reader then takes the side that keeps the order right, and d
 under such a header on two days a week, so the shift of the seasons stays a known issue.
 
 **Test.** `test_weeks_dated_by_their_last_day_under_a_plain_header_keep_their_days` in `tests/forecast/test_doubtful_exports.py`.
+
+## In `evaluate`
+
+Last days that were read as first days put public holidays into the wrong weeks. For 20 weekly Rossmann stores (8 rounds, one seed), the error of mature stores was 3.43% instead of 3.23%.
+With `--holidays`, `evaluate` now asks, and has `--week-date` (`test_holidays_need_the_meaning_of_weekly_dates`). Without a region all stores shift alike, and release 0.5.0 documents that default, so it stays.

@@ -427,3 +427,14 @@ def test_second_item_with_a_discount_is_no_copy(tmp_path, values):
 def test_whole_receipts_under_a_second_value_of_any_column_get_a_question(tmp_path):
     total = write_receipts(path := tmp_path / "sales.csv", "Maksu", ("7001", "7002"), 3)
     assert check_answers(path) == [39, total]
+
+
+@pytest.mark.parametrize("mode", ["replace", "replace-reports"])
+def test_prepended_export_of_the_same_days_replaces_the_one_from_noon(tmp_path, mode):
+    units = draw_units(np.random.default_rng(0))
+    at_noon, corrected, days = units.copy(), units.copy(), range(len(DATES))
+    at_noon[-1] //= 2
+    corrected[-1, :3] -= 2
+    for lower, expected in ((at_noon, units), (corrected, corrected)):
+        lines = [*format_rows(units, days), HEADER, *format_rows(lower, days)]
+        assert read_total(write_lines(tmp_path / "sales.csv", lines), f"--overlap {mode}") == expected.sum()

@@ -154,3 +154,15 @@ def test_product_that_is_missing_at_the_origin_is_not_expected_to_sell_as_usual(
     table, units = task.get_store(0).backtests[0]
     assert (units[:, 1] == 0).all()
     assert forecast_demand(task.initial_parameters, table, len(units))[:, 1].mean() < 5
+
+
+def test_holidays_need_the_meaning_of_weekly_dates(tmp_path):
+    path = write_sales(tmp_path / "sales.csv", dict.fromkeys("ab", range(0, 140, 7)))
+    arguments = ["evaluate", "--sales", str(path), "--holidays", "DE", "--method", "local", "--rounds", "1"]
+    result = CliRunner().invoke(main, [*arguments, "--output-directory", str(tmp_path / "output")])
+    assert result.exit_code == 1 and "--week-date last" in result.output
+    first_date, last_date = (
+        create_sales_task(path, 0, holiday_region="DE", week_date=day).get_store(0).table.history.start_date
+        for day in ("first", "last")
+    )
+    assert first_date - last_date == np.timedelta64(6, "D")

@@ -11,7 +11,7 @@ import click
 from fedkin.cli.options.holidays import pass_holiday_region
 from fedkin.cli.options.output_directory import create_output_directory
 from fedkin.cli.options.parameter_types import DIRECTORY_PATH, EXISTING_FILE, POSITIVE_INTEGER
-from fedkin.forecast.sales.options import DateOrder
+from fedkin.forecast.sales.options import DateOrder, WeekDate
 from fedkin.simulation.evaluation.comparison import LIGHTGBM_METHOD, METHODS, SIMPLE_BASELINES
 from fedkin.simulation.evaluation.fleets import FLEETS, LARGE_FLEETS, create_fleet
 from fedkin.simulation.evaluation.gain_report import format_gains
@@ -46,6 +46,11 @@ _DEFAULT_FLEETS = ("types", "changes")
 @click.option("--history-days", type=POSITIVE_INTEGER, help="With --sales: train on only this many days.")
 @click.option("--stores", "store_count", type=click.IntRange(min=2), help="With --sales: sample this many.")
 @click.option("--date-order", type=click.Choice(typing.get_args(DateOrder)), help="With --sales.")
+@click.option(
+    "--week-date",
+    type=click.Choice(typing.get_args(WeekDate)),
+    help="With --sales: the day that dates a week.",
+)
 @pass_holiday_region
 @click.option(
     "--method",
@@ -72,6 +77,7 @@ def command(
     history_days: int | None,
     store_count: int | None,
     date_order: DateOrder | None,
+    week_date: WeekDate | None,
     holiday_region: str | None,
     methods: tuple[str, ...],
     measures_gains: bool | None,
@@ -88,11 +94,11 @@ def command(
     factories: dict[str, Callable[[int], Fleet]]
     seeds, gains = range(1, seed_count + 1), []
     if sales_path is None:
-        options = (history_days, store_count, date_order, holiday_region, measures_gains)
+        options = (history_days, store_count, date_order, week_date, holiday_region, measures_gains)
         if any(options) or LIGHTGBM_METHOD in methods:
             raise click.UsageError(
-                "--history-days, --stores, --date-order, --holidays, --gains and --method lightgbm "
-                "need --sales"
+                "--history-days, --stores, --date-order, --week-date, --holidays, --gains and "
+                "--method lightgbm need --sales"
             )
         factories = {
             name: functools.partial(create_fleet, name, round_count=round_count)
@@ -110,6 +116,7 @@ def command(
             store_count=store_count,
             date_order=date_order,
             holiday_region=holiday_region,
+            week_date=week_date,
         )
         create_task(1)  # Reports a bad file before the workers start.
         factories = {sales_path.name: functools.partial(_create_sales_fleet, create_task, round_count)}
@@ -124,7 +131,7 @@ def command(
     click.echo(format_report(results))
     if sales_path and measures_gains:
         click.echo("Measuring the gains", err=True)
-        chain = read_chain(sales_path, store_count, date_order)
+        chain = read_chain(sales_path, store_count, date_order, week_date, holiday_region is not None)
         gains = measure_gains(chain, GainSettings(round_count, history_days, holiday_region), seeds)
         click.echo(format_gains(gains))
     write_report(results, output_directory, gains)

@@ -11,9 +11,9 @@ import numpy as np
 from fedkin.forecast.catalog import Catalog
 from fedkin.forecast.history import SalesHistory
 from fedkin.forecast.model import ModelSize, create_initial_parameters
-from fedkin.forecast.periods import align_periods, exclude_running_periods, list_sale_dates
+from fedkin.forecast.periods import align_periods, check_week_date, exclude_running_periods, list_sale_dates
 from fedkin.forecast.sales import SalesTable, read_sales
-from fedkin.forecast.sales.options import DateOrder, find_options_file, load_options
+from fedkin.forecast.sales.options import DateOrder, WeekDate, find_options_file, load_options
 from fedkin.protocol.errors import ConfigurationError
 from fedkin.simulation.stores import Store, StoreTask
 
@@ -62,12 +62,15 @@ def create_sales_task(
     size: ModelSize | None = None,
     date_order: DateOrder | None = None,
     holiday_region: str | None = None,
+    week_date: WeekDate | None = None,
 ) -> StoreTask:
     """Hold out the end of the file, and train on the `history_days` before it (default: all).
 
     `store_count` limits the task to a sample of the stores, which does not depend on `seed`.
     """
-    stores, product_count = _load_stores(path, history_days, store_count, date_order, holiday_region)
+    stores, product_count = _load_stores(
+        path, history_days, store_count, date_order, holiday_region, week_date
+    )
     parameters = create_initial_parameters(product_count, product_capacity=product_count, size=size)
     return StoreTask(len(stores), stores.__getitem__, parameters, seed)
 
@@ -79,8 +82,9 @@ def _load_stores(
     store_count: int | None,
     date_order: DateOrder | None,
     region: str | None,
+    week_date: WeekDate | None,
 ) -> tuple[list[Store], int]:
-    chain = read_chain(path, store_count, date_order)
+    chain = read_chain(path, store_count, date_order, week_date, region is not None)
     period_days, first_held_out_date = chain.period_days, chain.first_held_out_date
     stores = [
         Store.from_history(f"store-{index}", code, *split, HORIZONS[period_days], region, is_masked=True)
@@ -102,10 +106,25 @@ def _load_stores(
 
 
 @functools.lru_cache(maxsize=1)
-def read_chain(path: Path, store_count: int | None, date_order: DateOrder | None) -> Chain:
+def read_chain(
+    path: Path,
+    store_count: int | None,
+    date_order: DateOrder | None,
+    week_date: WeekDate | None = None,
+    has_holidays: bool = False,
+) -> Chain:
+    """With `has_holidays`, weekly dates need a stated meaning. Otherwise they shift all stores alike."""
     options = load_options(options_path) if (options_path := find_options_file(path)) else None
     # The error measures have no unit.
-    table = read_sales(path, date_order, options=options, accepts_money=True, keeps_promotion_kinds=True)
+    table = read_sales(
+        path,
+        date_order,
+        options=options,
+        accepts_money=True,
+        keeps_promotion_kinds=True,
+        check_table=check_week_date if has_holidays else lambda table: None,
+        week_date=week_date,
+    )
     for issue in table.left_out:
         _logger.warning("%s: rows left out: %s", path, issue)
     today = table.get_business_date(datetime.datetime.now())
