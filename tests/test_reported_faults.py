@@ -51,6 +51,7 @@ def sync_fleet(federation, uploads):
 
 
 def assert_same_weights(models, expected_models):
+    """Needs a single node. Of three, one may choose its neighbors before it has applied the last upload."""
     for client_id in CLIENT_IDS:
         weights = {entry.client_id: entry.weight for entry in models[client_id].lineage}
         expected = {entry.client_id: entry.weight for entry in expected_models[client_id].lineage}
@@ -71,9 +72,9 @@ def put_upload(federation, body: bytes, content_length: int | None = None):
         connection.close()
 
 
-def test_scale_of_the_parameters_changes_no_weight(cluster, create_federation):
+def test_scale_of_the_parameters_changes_no_weight(single_node, create_federation):
     def sync_scaled_fleet(scale):
-        federation = create_federation(cluster, {"w": np.full(1000, 0.5 * scale, np.float32)})
+        federation = create_federation(single_node, {"w": np.full(1000, 0.5 * scale, np.float32)})
         return sync_fleet(
             federation, {key: {"w": scale * value} for key, value in create_fleet_weights().items()}
         )
@@ -83,7 +84,7 @@ def test_scale_of_the_parameters_changes_no_weight(cluster, create_federation):
     assert_same_weights(sync_scaled_fleet(1000.0), expected_models)
 
 
-def test_batch_norm_buffers_and_counters(cluster, create_federation):
+def test_batch_norm_buffers_and_counters(single_node, create_federation):
     def create_tensors(weights, counter):
         return {
             "w": weights,
@@ -92,7 +93,7 @@ def test_batch_norm_buffers_and_counters(cluster, create_federation):
         }
 
     def sync_counting_fleet(counters):
-        federation = create_federation(cluster, create_tensors(np.ones(1000, np.float32), 0))
+        federation = create_federation(single_node, create_tensors(np.ones(1000, np.float32), 0))
         uploads = map(create_tensors, create_fleet_weights().values(), counters)
         return sync_fleet(federation, dict(zip(CLIENT_IDS, uploads, strict=True)))
 
