@@ -1,6 +1,8 @@
 """Open bugs of tokens and the audit log."""
 
+import shutil
 import tomllib
+from contextlib import suppress
 
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
@@ -8,9 +10,11 @@ from fedkin.ledger import audit_log
 from fedkin.ledger.records import AuditRecord
 from fedkin.ledger.replica import open_replica
 from fedkin.protocol.audit_log import AuditEntry
+from fedkin.protocol.errors import ConflictError
+from fedkin.protocol.renewal import generate_renewed_token
 from fedkin.testing import LocalCluster
 from tests.access.test_renewal import Store
-from tests.archive.clusters import create_federation, restore_backup
+from tests.archive.clusters import create_federation, get_read_status, restore_backup
 from tests.http.raw_client import RawClient
 from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.transfer.commands import resume_federation, run_command
@@ -77,3 +81,37 @@ def test_ledger_keeps_an_audit_entry_beside_a_flood_that_no_node_refuses(monkeyp
         assert position in replica.state.audit_log.rows
     replica.database.close()
     check_behavior(1 in replica.state.audit_log.rows, "the entry of the erasure is gone")
+
+
+@mark_known_issue("a renewal changes the credential_time_ms that the deletion names")
+def test_renewals_do_not_block_a_deletion_without_an_archive(tmp_path, monkeypatch):
+    with LocalCluster(1, archive=None) as cluster:
+        store = Store(cluster, tmp_path, "chain")
+        tokens, save_before_removal = [store.credentials.token], cluster.admin.local_files.save_before_removal
+
+        def save_and_renew(*arguments):
+            time_ms = save_before_removal(*arguments)
+            tokens.append(generate_renewed_token(store.send(tokens[-1], path="/token").json["time_ms"]))
+            assert store.send(tokens[-2], "PUT", "/token", {"token": tokens[-1]}).status == 204
+            return time_ms
+
+        monkeypatch.setattr(cluster.admin.local_files, "save_before_removal", save_and_renew)
+        with suppress(ConflictError):
+            cluster.admin.delete_federation("chain", confirm="chain")
+        check_behavior(cluster.admin.find_phase("chain") is None, "a client has prevented the deletion")
+
+
+@mark_known_issue("with a complete chain, a resumption reads no saved state")
+def test_failback_keeps_a_saved_revocation_of_a_cluster_without_an_archive(tmp_path):
+    with LocalCluster(1) as first:
+        client, _ = create_federation(first)
+        transfer.back_up_federation(first.admin, "chain", tmp_path / "backup")
+        first.admin.suspend_federation("chain")
+        with restore_backup(tmp_path / "backup", None) as second:
+            resume_federation(second, "chain", "--trust-credentials")
+            admin_path = shutil.copy(second.admin_path, first.admin_path.with_name("second.toml"))
+            run_command(None, "client", "revoke", "chain", "a", "--admin-file", admin_path)
+        assert any(first.admin_path.with_name("second.federations").glob("chain@*"))
+        with suppress(ConflictError):
+            first.admin.resume_federation("chain", confirm="chain")
+        check_behavior(get_read_status(first, client) != 200, "the revoked token reads its model")
