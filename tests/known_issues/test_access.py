@@ -1,6 +1,5 @@
 """Open bugs of tokens and the audit log."""
 
-import shutil
 import tomllib
 from contextlib import suppress
 
@@ -14,7 +13,7 @@ from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.renewal import generate_renewed_token
 from fedkin.testing import LocalCluster
 from tests.access.test_renewal import Store
-from tests.archive.clusters import create_federation, get_read_status, restore_backup
+from tests.archive.clusters import create_federation, restore_backup
 from tests.http.raw_client import RawClient
 from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.transfer.commands import resume_federation, run_command
@@ -99,19 +98,3 @@ def test_renewals_do_not_block_a_deletion_without_an_archive(tmp_path, monkeypat
         with suppress(ConflictError):
             cluster.admin.delete_federation("chain", confirm="chain")
         check_behavior(cluster.admin.find_phase("chain") is None, "a client has prevented the deletion")
-
-
-@mark_known_issue("with a complete chain, a resumption reads no saved state")
-def test_failback_keeps_a_saved_revocation_of_a_cluster_without_an_archive(tmp_path):
-    with LocalCluster(1) as first:
-        client, _ = create_federation(first)
-        transfer.back_up_federation(first.admin, "chain", tmp_path / "backup")
-        first.admin.suspend_federation("chain")
-        with restore_backup(tmp_path / "backup", None) as second:
-            resume_federation(second, "chain", "--trust-credentials")
-            admin_path = shutil.copy(second.admin_path, first.admin_path.with_name("second.toml"))
-            run_command(None, "client", "revoke", "chain", "a", "--admin-file", admin_path)
-        assert any(first.admin_path.with_name("second.federations").glob("chain@*"))
-        with suppress(ConflictError):
-            first.admin.resume_federation("chain", confirm="chain")
-        check_behavior(get_read_status(first, client) != 200, "the revoked token reads its model")

@@ -228,6 +228,16 @@ class LocalFiles:
         )
         return changes
 
+    def load_later_changes(
+        self, name: str, status: PhaseStatus, clients: list[ClientSummary], counter_floor: int
+    ) -> LocalChanges:
+        """Return the credentials of the copies that were resumed above `counter_floor`, and not deleted."""
+        changes = LocalChanges()
+        for _, state in self._find_states(name, status, clients):
+            if state.counter_floor > counter_floor and not state.is_partial and state.end != "deleted":
+                changes.add_states(state.credentials)
+        return changes
+
     def read_change_log(self, name: str, origin_id: str) -> ChangeLog:
         if self._log_path and self._log_path.exists():
             return legacy_logs.read_change_log(self._log_path, name, origin_id)

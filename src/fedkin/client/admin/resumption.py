@@ -187,6 +187,8 @@ class Resumption(SuspendedCopy):
         if not self.is_rehearsal and missing.status.archive_state != "rehearsal":
             plan = replace(missing.plan, missing_extension_count=missing.extension_count)
             check_statements(self.name, plan, request, is_deleted=missing.is_deleted)
+            if plan.chain_state == "complete" and plan.head and not self.trusts_credentials:
+                self._check_later_copies(missing, plan.head.counter_floor)
         if request.discards_training:
             self.admin.check_upgraded_nodes("--discard-training")
         if request.later_settings:
@@ -197,6 +199,25 @@ class Resumption(SuspendedCopy):
                 rollback_log = [replace(each, allows_expired=True) for each in request.rollback_log]
                 request = replace(request, pending_client_ids=[], rollback_log=rollback_log)
             self.admin.take_over_federation(self.name, request)
+
+    def _check_later_copies(self, missing: MissingChanges, counter_floor: int) -> None:
+        """A chain knows no cluster that has served since without an archive. That may have been a test."""
+        clients = self.admin.list_clients(self.name)
+        local = self.files.load_later_changes(self.name, missing.status, clients, counter_floor)
+        later = compute_missing_changes(missing.status, missing.report, clients, missing.plan, local)
+        valid_hashes = {each.client_id: each.token_hash for each in clients}
+        valid_hashes |= {**dict.fromkeys(missing.revoked_ids), **missing.token_hashes}
+        later_hashes = {**dict.fromkeys(later.revoked_ids), **later.token_hashes}
+        client_ids = {
+            key for key, value in later_hashes.items() if valid_hashes.get(key) not in (None, value)
+        }
+        if client_ids := client_ids | set(later.erased_ids).difference(missing.erased_ids):
+            raise ConflictError(
+                f"federation {self.name!r} has served since in a cluster without an archive, whose state is "
+                "saved beside the admin file. It has revoked, rotated or erased "
+                f"{' '.join(sorted(client_ids))}: repeat that here, or pass --trust-credentials if that "
+                "cluster was a test"
+            )
 
     def _repeat_local_changes(self, missing: MissingChanges) -> None:
         """Each erasure has a request of its own, since it reads the history."""
