@@ -137,7 +137,10 @@ def delete_obsolete_rows(writer: sqlite3.Connection, federation_ids: Collection[
 
 
 def _iterate_owners(connection: sqlite3.Connection) -> Iterator[tuple[int, int]]:
-    """Yield the distinct pairs of generation and federation id, with one seek in the index for each."""
+    """Yield the distinct pairs of generation and federation id, with one seek in the index for each.
+
+    A seek beside a damaged key can land too early, and the conditions with `+` then prevent an endless loop.
+    """
     query = """
         WITH RECURSIVE owners (federation_id) AS (
             SELECT min(federation_id) FROM main.clients WHERE generation = :generation
@@ -145,11 +148,12 @@ def _iterate_owners(connection: sqlite3.Connection) -> Iterator[tuple[int, int]]
             SELECT (
                 SELECT min(federation_id) FROM main.clients
                 WHERE generation = :generation AND federation_id > owners.federation_id
+                    AND +federation_id > owners.federation_id
             ) FROM owners WHERE federation_id IS NOT NULL
         ) SELECT group_concat(federation_id) FROM owners
     """
     generation = -1
-    next_query = "SELECT min(generation) FROM main.clients WHERE generation > ?"
+    next_query = "SELECT min(generation) FROM main.clients WHERE generation > ?1 AND +generation > ?1"
     while (generation := connection.execute(next_query, (generation,)).fetchone()[0]) is not None:
         (text,) = connection.execute(query, {"generation": generation}).fetchone()
         yield from ((generation, int(each)) for each in text.split(","))

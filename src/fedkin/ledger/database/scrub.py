@@ -3,6 +3,7 @@
 import sqlite3
 from collections.abc import Iterator
 
+from fedkin.ledger.audit_log import AuditRow
 from fedkin.ledger.database import clients
 from fedkin.ledger.database.damage import InvalidRowError, decode_row, select_rows, verify_row
 from fedkin.ledger.database.history import read_gap, read_manifest
@@ -31,8 +32,11 @@ def iterate_checks(connection: sqlite3.Connection) -> Iterator[int]:
     last_id = -1
     query = "SELECT entry_id, data FROM audit_log WHERE entry_id > ? ORDER BY entry_id LIMIT ?"
     while rows := connection.execute(query, (last_id, ROWS_PER_STATEMENT)).fetchall():
-        last_id = rows[-1][0]
-        yield sum(len(verify_row("audit_log", data)) for _, data in rows)
+        for entry_id, data in rows:  # Beside a damaged key, the query can return the same rows forever.
+            if not last_id < entry_id == decode_row("audit_log", data, AuditRow).entry_id:
+                raise InvalidRowError(f"a key of table audit_log is damaged, after the entry_id {last_id}")
+            last_id = entry_id
+        yield sum(len(data) for _, data in rows)
 
 
 def _read_client_counts(connection: sqlite3.Connection) -> dict[str, int]:
