@@ -15,6 +15,7 @@ would decide it, but is another enrollment protocol.
 **Second reader.** An independent tester (a model) disagreed that this is undecidable: the cluster knows which role has
 issued a token, and could ask for an owner's approval. It agreed that no fix lets an operator alone issue a working token
 and keeps parameters from it. Its untried proposal is a federation setting under which enrollment and rotation need an owner.
+That was not built. Off by default it fixes nothing, and on by default it ends every documented use of the role but revocation.
 
 **What bounds it.** Each rotation is in the audit log, [is hard to displace](token-displaces-its-own-audit-entries.md), stops the
 real store, and [is named when the operator's token is revoked](revoked-token-keeps-client-tokens.md).
