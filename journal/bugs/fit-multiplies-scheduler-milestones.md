@@ -8,8 +8,8 @@ The same code raised for a layer that keeps a Transformers `ModelOutput`, crashe
 **Cause.** `Snapshot` restored every container through the object's own methods, whether or not it had changed. `Counter.update` adds, and other subclasses forbid it.
 The earlier tests used one scheduler, `LambdaLR`.
 
-**Fix.** It reads and writes with the methods of the built-in type, restores the order of keys, and writes no tensor whose bits are unchanged. It excludes modules and classes instead of everything callable, and includes slots.
+**Fix.** It reads and writes with the methods of the built-in type, restores the order of keys, and writes no tensor whose bits are unchanged. A first version also reset callable and slotted objects, until [objects were no longer followed at all](fit-discards-changes-of-other-threads.md).
 
 **Cost.** One comparison of each copied tensor for each validation pass. Not measured.
 
-**Test.** `tests/client/test_torch_fit_containers.py`, of which 11 cases fail without the fix.
+**Test.** `tests/client/test_torch_fit_containers.py`, of which 9 cases fail without the fix.

@@ -4,6 +4,7 @@ import collections
 import dataclasses
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -32,20 +33,13 @@ READ_ONLY_SCRIPT = """
 import sys, numpy, torch
 from fedkin.client.pytorch.snapshots import Snapshot
 snapshot = Snapshot(())
-snapshot.add_value([torch.from_numpy(numpy.load(sys.argv[1], mmap_mode="r"))], lambda _: False)
+snapshot.add_value([torch.from_numpy(numpy.load(sys.argv[1], mmap_mode="r"))])
 snapshot.restore_values()
 """
 
 
-class CallableProgress:
-    step_count = 0
-
-    def __call__(self):
-        return self.step_count
-
-
-@dataclasses.dataclass(slots=True)
-class SlottedProgress:
+@dataclasses.dataclass
+class Progress:
     step_count: int = 0
 
 
@@ -69,9 +63,14 @@ STATES = {
     "counter": (lambda: collections.Counter(steps=1), advance_counter),
     "order": (lambda: collections.OrderedDict.fromkeys(range(1009)), rotate_keys),
     "immutable": (lambda: (immutable_dict(a=1), immutable_list([1])), lambda *_: 0),
-    "callable": (CallableProgress, advance_attribute),
-    "slots": (SlottedProgress, advance_attribute),
+    "object": (Progress, advance_attribute),
 }
+OBJECT_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the object may be the program's, so it is not reset"
+)
+CONTAINER_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the container may be the layer's, so it is reset"
+)
 
 
 class StatefulLayer(nn.Module):
@@ -94,11 +93,27 @@ def test_scheduler_gives_the_uploads_of_sync(create_program, name, schedules_eac
         assert program.inner.param_groups[0]["lr"] == expected.inner.param_groups[0]["lr"]
 
 
-@pytest.mark.parametrize("name", STATES)
+@pytest.mark.parametrize("name", ["counter", "order", "immutable", pytest.param("object", marks=OBJECT_MARK)])
 def test_attribute_of_a_layer_gives_the_uploads_of_sync(create_program, name):  # noqa: F811
     program, expected = (create_program(lambda: StatefulLayer(*STATES[name])) for _ in range(2))
     for _ in range(3):
         assert program.fit_module().digest == expected.sync_module().digest
+
+
+@pytest.mark.parametrize("is_in_object", [True, pytest.param(False, marks=CONTAINER_MARK)])
+def test_rows_that_another_thread_appends_during_fit_are_kept(create_program, is_in_object):  # noqa: F811
+    progress, appended = Progress(), []
+    progress.rows = []
+    state = progress if is_in_object else progress.rows
+    program = create_program(lambda: StatefulLayer(lambda: state, lambda *_: 0))
+
+    def compute_loss(module, rows):
+        appended.append(executor.submit(progress.rows.append, None).result())
+        return program.compute_loss(module, rows)
+
+    with ThreadPoolExecutor(1) as executor:
+        program.fit_module(compute_loss)
+    assert progress.rows == appended != []
 
 
 def test_tensor_in_read_only_memory_is_not_written(tmp_path):

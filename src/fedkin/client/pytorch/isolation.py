@@ -115,12 +115,12 @@ class UnsavedState:
 
 
 class _LayerSnapshot:
-    """Large attributes are left alone, and then so are the others, which may describe them."""
+    """Large attributes are left alone, and then so are the others, which may describe them.
+
+    So are the contents of objects other than containers, such as a context that other threads change.
+    """
 
     def __init__(self, layer: torch.nn.Module, persistent_addresses: Collection[int]) -> None:
-        def is_helper(value: object) -> bool:
-            return type(value).__module__ == type(layer).__module__ and not is_library_code(type(value))
-
         self._layer = layer
         self._buffers = {
             name: buffer
@@ -128,11 +128,11 @@ class _LayerSnapshot:
             if name in layer._non_persistent_buffers_set
         }
         self._snapshots = [Snapshot((), persistent_addresses)]
-        self._snapshots[0].add_value(tuple(self._buffers.values()), is_helper)
+        self._snapshots[0].add_value(tuple(self._buffers.values()))
         base_ids = {id(vars(layer).get(name)) for name in BASE_ATTRIBUTE_NAMES}
         attributes = Snapshot(base_ids, persistent_addresses, MAX_COPIED_ATTRIBUTE_BYTES)
         with suppress(OverflowError):
-            attributes.add_value(vars(layer), is_helper)
+            attributes.add_value(vars(layer))
             self._snapshots.append(attributes)
 
     def restore_values(self) -> None:

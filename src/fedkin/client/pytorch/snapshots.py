@@ -5,7 +5,6 @@ import operator
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection
 from itertools import takewhile
-from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -30,7 +29,7 @@ class Snapshot:
         self._visited_ids, self._excluded_addresses = set(excluded_ids), excluded_addresses
         self._remaining_bytes = max_bytes
 
-    def add_value(self, value: Any, includes_object: Callable[[object], bool]) -> None:
+    def add_value(self, value: Any, includes_object: Callable[[object], bool] = lambda _: False) -> None:
         """Copy `value` and its members. Raises `OverflowError` beyond `max_bytes`."""
         if id(value) in self._visited_ids:
             return
@@ -50,10 +49,8 @@ class Snapshot:
             self._contents.append((value, members := list(value)))
         elif isinstance(value, tuple):
             members = value
-        elif not isinstance(value, torch.nn.Module | type | ModuleType) and includes_object(value):
-            if slots := _get_slots(value):
-                self._contents.append((value, slots))
-            members = [getattr(value, "__dict__", None), *slots.values()]
+        elif not callable(value) and hasattr(value, "__dict__") and includes_object(value):
+            members = [vars(value)]
         self._reserve_bytes(_MEMBER_SIZE_BYTES * len(members))
         for member in members:
             self.add_value(member, includes_object)
@@ -72,12 +69,9 @@ class Snapshot:
             elif isinstance(target, set):
                 set.clear(target)
                 set.update(target, content)
-            elif isinstance(target, deque):
+            else:
                 deque.clear(target)
                 deque.extend(target, content)
-            else:
-                for name, member in content.items():
-                    object.__setattr__(target, name, member)
 
     def _reserve_bytes(self, size_bytes: int) -> None:
         self._remaining_bytes -= size_bytes
@@ -96,11 +90,6 @@ def has_equal_bits(tensor: torch.Tensor, other: torch.Tensor) -> bool:
 def _get_dict_type(value: dict[Any, Any]) -> Any:
     """An `OrderedDict` has its own list of keys, which the methods of `dict` do not update."""
     return OrderedDict if isinstance(value, OrderedDict) else dict
-
-
-def _get_slots(value: object) -> dict[str, Any]:
-    state = object.__getstate__(value) if hasattr(type(value), "__slots__") else None
-    return state[1] if isinstance(state, tuple) else {}
 
 
 def _restore_dict(target: dict[Any, Any], content: dict[Any, Any]) -> None:
