@@ -61,6 +61,10 @@ class MemberFleet:
         noise = self.noise_deviation * generator.standard_normal(row_count, np.float32)
         self._rows[client] = features, features @ self.coefficients[client] + noise
 
+    def copy_rows(self, source, clients):
+        self.draw_rows(source)
+        self._rows |= dict.fromkeys(clients, self._rows[source])
+
     def run_passes(self, count, absent_clients=()):
         """Return the latest weights after each pass, with the axes (pass, client, input)."""
         history = []

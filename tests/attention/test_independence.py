@@ -178,6 +178,45 @@ def test_noisy_group_does_not_keep_distinct_clients_averaged(seed, has_new_rows)
     assert fleet.sum_peer_weights(weights)[-5:, distinct_count:].mean() > 0.5
 
 
+def share_coefficients(fleet, shared_fraction):
+    shared = np.random.default_rng(fleet.seed + 100).normal(
+        0, fleet.coefficients.std(), fleet.models.shape[1]
+    )
+    fleet.coefficients = shared_fraction**0.5 * shared + (1 - shared_fraction) ** 0.5 * fleet.coefficients
+
+
+def test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group():
+    shares = []
+    for seed in range(24):
+        fleet = MemberFleet([Member(group, 400) for group in (0, 0, 0, 0, 1, 2, 3, 4)], seed, 100, 0.1)
+        share_coefficients(fleet, 0.3)
+        shares.append(fleet.sum_unlike_weights(fleet.run_passes(40))[-10:].mean())
+    assert max(shares) < 0.05, np.round(shares, 2)
+
+
+@pytest.mark.parametrize(("size", "distinct_count"), [(5, 7), (6, 6), (12, 3)])
+@pytest.mark.parametrize("learning_rate", [0.05, 0.15])
+@pytest.mark.parametrize("has_new_rows", [False, True])
+def test_distinct_clients_do_as_well_as_alone_beside_a_precise_group(
+    size, distinct_count, learning_rate, has_new_rows
+):
+    members, ratios = create_groups(1, size, 400) + create_groups(distinct_count, 1, 400, 1), []
+    for seed in range(5):
+        shared_fraction, noise_deviation = draw_values(seed, [0.15, 0.3, 0.5], [0.05, 0.1])
+        fleet = MemberFleet(members, seed, 100, noise_deviation, learning_rate, has_new_rows)
+        share_coefficients(fleet, shared_fraction)
+        fleet.run_passes(90)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[size:].mean())
+    assert np.median(ratios) < 1.15, np.round(ratios, 2)
+
+
+@seeds
+def test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones(seed):
+    fleet = MemberFleet(create_groups(1, 20, 200), seed, noise_deviation=1)
+    fleet.copy_rows(0, [1, 2])
+    assert fleet.sum_peer_weights(fleet.run_passes(40))[-10:, 3:].mean() > 0.7
+
+
 @seeds
 @pytest.mark.parametrize("is_offline", [False, True])
 def test_broken_upload_of_the_only_peer_gets_no_weight(seed, is_offline):

@@ -75,17 +75,3 @@ def test_weakly_different_groups_separate():
         fleet.coefficients = fleet.coefficients[:2].sum(axis=0) / 2**0.5 + 0.12 * fleet.coefficients
         shares.append(fleet.sum_unlike_weights(fleet.run_passes(40))[-10:].mean())
     assert np.mean(shares) < 0.05
-
-
-@expect_failure("release 0.5.0 separated them only by the unrelated group's noise")
-def test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group():
-    shares = []
-    for seed in range(24):
-        members = [Member(group, 400) for group in (0, 0, 0, 0, 1, 2, 3, 4)]
-        fleet = MemberFleet(members, seed, noise_deviation=0.1)
-        shared = np.random.default_rng(seed + 100).normal(
-            0, fleet.coefficients.std(), fleet.coefficients.shape[1]
-        )
-        fleet.coefficients = 0.3**0.5 * shared + 0.7**0.5 * fleet.coefficients
-        shares.append(fleet.sum_unlike_weights(fleet.run_passes(40))[-10:].mean())
-    assert max(shares) < 0.05, np.round(shares, 2)

@@ -49,6 +49,7 @@ def compute_expected_weights(driver, client, upload, updates):
     clients = np.array(clients)[is_peer]
     is_negative = np.unpackbits(rows["step_signs"][clients].view(np.uint8), axis=1, bitorder="little")
     others = SimpleNamespace(
+        profiles=rows[clients],
         uploads=uploads[clients],
         updates=np.array([updates[other][-1] for other in clients]),
         models=models[clients],
@@ -60,18 +61,13 @@ def compute_expected_weights(driver, client, upload, updates):
         ages=(driver.upload_count - rows["base_ordinal"][clients]) / len(driver.uploads),
     )
     trajectory, weights = profile["trajectory"], np.zeros(len(rows))
-    probe_rate = (
-        trajectory["change_sum"] / trajectory["step_sum"]
-        if trajectory["step_sum"] > 0
-        else profile["training_rate"]
-    )
     weights[clients] = compute_reference_weights(
         sketch,
         models[client],
         uploads[client] - models[client],
         float(rows["noise"][client]) * (rows["link_count"][client] > 0),
         float(profile["training_rate"]),
-        np.clip(probe_rate, attention.constants.min_rate, 1),
+        profile,
         (float(profile["traits"]["foreign_share"]), float(profile["traits"]["foreign_energy"])),
         decode_directions(trajectory["direction"]),
         not is_peer.all() and profile["update_weight_sum"] <= 1,

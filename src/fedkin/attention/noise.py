@@ -15,7 +15,9 @@ from fedkin.attention.kernels import (
     compute_dot,
     find_positive_median,
     find_ranked_value,
+    find_smallest,
 )
+from fedkin.attention.kinship import get_probe_rate
 from fedkin.attention.profiles import (
     ClientIndexes,
     Profile,
@@ -25,20 +27,23 @@ from fedkin.attention.profiles import (
 )
 from fedkin.attention.query import Query
 from fedkin.attention.search import Candidates
+from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import TableArrays
 
 _TINY = 1e-60
 _MIN_MEDIAN_COUNT = 3
 """Among fewer peers, one outlier can be the median."""
+_REFERENCE_COUNT = 7
+"""The peers' distance without blends is the median over this many of the nearest."""
 
 
 class NoiseEstimate(NamedTuple):
     level: float
     """The typical variance of an upload around the mean of its neighbors."""
     peer_noise: float
-    """The median noise of the peers, which is `level` without its bounds."""
+    """The median noise of the peers, or of precise candidates as near. It is `level` without its bounds."""
     peer_rate: float
-    """Their median training rate."""
+    """The median training rate of the peers."""
     nearest_distance: float
     min_own_noise: float
     """0, or the previous noise if the upload is a near copy of a neighbor's, which measures no noise."""
@@ -50,7 +55,7 @@ class NoiseEstimate(NamedTuple):
 
 @compile_kernel
 def estimate_noise(
-    table: TableArrays, query: Query, candidates: Candidates, constants: AdaptiveConstants
+    table: TableArrays, query: Query, candidates: Candidates, constants: AdaptiveConstants, profile: Profile
 ) -> tuple[NoiseEstimate, Float64Array]:
     """Return the estimate and the noise of each candidate.
 
@@ -71,7 +76,13 @@ def estimate_noise(
         group = 2 if distance > max_distance else int(_is_idle(row, distance, constants))
         grouped_noises[group, index], grouped_rates[group, index] = noises[index], row["training_rate"]
     group = 0 if grouped_noises[0].any() else 1
-    peer_noise = find_positive_median(grouped_noises[group])
+    peer_noises = grouped_noises[group]
+    peer_noise = find_positive_median(peer_noises)
+    if group == 0:
+        precise_noise = _measure_precise_noise(
+            table.rows, query, candidates, noises, peer_noises, constants, profile
+        )
+        peer_noise = precise_noise if precise_noise > 0 else peer_noise
     # The client's distance from the initial parameters bounds the noise level, and so the harm by outliers.
     level = min(peer_noise, distances[nearest], 4 * compute_dot(query.sketch, query.sketch)) + _TINY
 
@@ -80,7 +91,7 @@ def estimate_noise(
     update_energy = compute_dot(query.update, query.update)
     own_noise = previous["noise"] + update_energy
     is_measured = previous["link_count"] and previous["noise"] > 0
-    has_few_peers = np.count_nonzero(grouped_noises[group]) < _MIN_MEDIAN_COUNT
+    has_few_peers = np.count_nonzero(peer_noises) < _MIN_MEDIAN_COUNT
     if is_measured and has_few_peers and level > constants.max_noise_growth * own_noise:
         level = own_noise
         # Each further upload at that distance is evidence that it is the usual one.
@@ -100,11 +111,73 @@ def estimate_noise(
     is_near_copy = distances[nearest] < constants.max_copy_ratio * min(previous["noise"], update_energy)
     was_neighbor = get_link_weight(previous, clients[nearest]) > 0
     min_own_noise = np.float64(previous["noise"]) if is_near_copy and was_neighbor else 0.0
-    max_factor = _bound_own_factor(
-        table.rows, clients, grouped_noises[group], level, update_energy, constants
-    )
+    max_factor = _bound_own_factor(table.rows, clients, peer_noises, level, update_energy, constants)
     bounds = min_own_noise, max_own_noise, max_factor
     return NoiseEstimate(level, peer_noise, peer_rate, distances[nearest], *bounds), noises
+
+
+@compile_kernel
+def _measure_precise_noise(
+    rows: Profiles,
+    query: Query,
+    candidates: Candidates,
+    noises: Float64Array,
+    peer_noises: Float64Array,
+    constants: AdaptiveConstants,
+    profile: Profile,
+) -> float:
+    """Return the median noise of far more precise candidates that are as near as the peers, or else 0.
+
+    Distinct clients that blend with each other become each other's peers, and a precise group then looks
+    distant or idle. Without the blends, it has the same distance as they have. The precise members of a
+    noisy client's own group have half of that, and another group has more.
+    """
+    clients, distances, _ = candidates
+    max_noise = find_positive_median(peer_noises) / constants.min_precision_ratio
+    precise = np.flatnonzero((noises > 0) & (noises < max_noise))
+    # A few clients with the same rows look precise too, and must not separate many alike ones.
+    min_count = max(
+        constants.min_precise_share * np.count_nonzero(peer_noises >= max_noise), _MIN_MEDIAN_COUNT
+    )
+    if len(precise) < min_count or profile["trajectory"]["comparison_count"] < constants.min_kinship_count:
+        return 0.0
+    # A pair can measure a tenth of its true rate, which would inflate its distance.
+    min_rate = find_positive_median(
+        np.array([get_probe_rate(rows[index], constants.min_horizon_rate) for index in clients[precise]])
+    )
+    own = query.sketch + _get_unblending_factor(profile, min_rate) * profile["mean_update"].astype(np.float32)
+    peers = np.flatnonzero(peer_noises)
+    nearest = clients[peers[find_smallest(distances[peers], _REFERENCE_COUNT)]]
+    references = np.array([_compute_unblended_distance(rows[index], own, min_rate) for index in nearest])
+    reference, ratio = find_positive_median(references), constants.unblended_distance_ratio
+    equidistant_noises, nearer_count = np.zeros(len(clients)), 0
+    for index in precise:
+        row = rows[clients[index]]
+        if distances[index] < ratio * reference:
+            distance = _compute_unblended_distance(row, own, min_rate)
+            if distance < reference / ratio:
+                nearer_count += 1
+            elif distance < reference * ratio and not _is_idle(row, 0.0, constants):
+                equidistant_noises[index] = noises[index]
+    count = np.count_nonzero(equidistant_noises)
+    return find_positive_median(equidistant_noises) if count >= min_count and count > nearer_count else 0.0
+
+
+@compile_kernel
+def _compute_unblended_distance(row: Profile, sketch: Sketch, min_rate: float) -> float:
+    """Return the squared distance from `sketch` to where the client of `row` would be without its blends."""
+    upload, mean_update = row["sketch"], row["mean_update"]
+    factor, total = _get_unblending_factor(row, min_rate), np.float32(0)
+    for index in range(SKETCH_SIZE):
+        total += (upload[index] + factor * np.float32(mean_update[index]) - sketch[index]) ** 2
+    return np.float64(total)
+
+
+@compile_kernel
+def _get_unblending_factor(row: Profile, min_rate: float) -> np.float32:
+    """Return the factor of `mean_update`. The stored horizon has a margin, which would inflate distances."""
+    horizon = min(row["trajectory"]["horizon"], 1 / get_probe_rate(row, min_rate) - 1)
+    return np.float32(horizon * row["mean_update_scale"])
 
 
 @compile_kernel
