@@ -20,11 +20,10 @@ ADDED = {
 
 
 class ExtendedFleet:
-    def __init__(self, extended):
-        self.shapes, self.generator = [FIRST, extended], np.random.default_rng(0)
-        first, schema = map(Schema.from_parameters, self.shapes)
-        shape = first, first.pack(FIRST)
-        self.sketchers = [Sketcher(*shape), Sketcher(schema, schema.pack(extended), (), [shape])]
+    def __init__(self, *extended):
+        self.shapes, self.generator = [FIRST, *extended], np.random.default_rng(0)
+        shapes = [(schema := Schema.from_parameters(each), schema.pack(each)) for each in self.shapes]
+        self.sketchers = [Sketcher(*shape, (), shapes[:index]) for index, shape in enumerate(shapes)]
         self.attention = Attention(FederationSettings(), self.sketchers[0])
         self.draw_weights = draw_groups(self.generator, [0] * 6, 600)
 
@@ -78,9 +77,41 @@ def test_clients_of_both_shapes_stay_neighbors(upgraded_count):
             assert pass_index == 0 or len(neighbors) == 5
 
 
+def create_twice_extended_fleet(variance):
+    second = FIRST | {"second.running_var": np.ones(8, np.float32)}
+    return ExtendedFleet(second, second | {"third.running_var": np.full(8, variance, np.float32)})
+
+
+@pytest.mark.parametrize("variance", [1e-4, 50, 1e6])
+@pytest.mark.parametrize("upgraded_count", [1, 2, 5])
+def test_clients_of_two_extended_shapes_stay_neighbors(upgraded_count, variance):
+    fleet = create_twice_extended_fleet(variance)
+    for pass_index in range(3):
+        for client in range(6):
+            neighbors = fleet.sync(client, 1 + int(pass_index > 0 and client < upgraded_count))
+            assert pass_index == 0 or len(neighbors) == 5
+
+
+@pytest.mark.parametrize(("shape_index", "own_index"), [(1, 1), (1, 2), (2, 1), (2, 2)])
+def test_outlier_among_clients_of_any_extended_shape_is_no_neighbor(shape_index, own_index):
+    fleet = create_twice_extended_fleet(50)
+    for client in range(5):
+        fleet.sync(client, shape_index, {"second.running_var": 1e6} if client == 0 else None)
+    assert fleet.sync(5, own_index) == {1, 2, 3, 4}
+
+
+def test_outlier_of_the_last_client_of_an_earlier_shape_is_no_neighbor():
+    fleet = create_twice_extended_fleet(50)
+    fleet.sync(0, 1, {"second.running_var": 1e6})
+    for client in range(1, 5):
+        fleet.sync(client, 2)
+    assert fleet.sync(5, 2) == {1, 2, 3, 4}
+
+
 def test_rollback_restores_the_added_levels():
     sketch, traits = ExtendedFleet(FIRST | ADDED).inspect_upload(0, 1, {})
     data = restore_profile(b"", [InspectedUpload.from_sketch(sketch, traits[0])], [1.0], [], 0)
     profile = np.frombuffer(data, PROFILE_DTYPE)[0]
     assert profile["max_added_level"] == traits[0]["max_added_level"] > profile["mean_added_level"] > 0
+    assert profile["training"]["addition_count"] == 1
     np.testing.assert_array_equal(profile["traits"]["levels"], traits[0]["levels"])

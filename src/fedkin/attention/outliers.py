@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedkin.attention.kernels import Float64Array, compile_kernel, find_positive_median, find_ranked_value
-from fedkin.attention.profiles import Profile, Profiles
+from fedkin.attention.profiles import ClientIndexes, Profile, Profiles
 from fedkin.attention.search import Candidates
 from fedkin.attention.traits import LEVEL_COUNT, LEVELS_PER_OCTAVE
 
@@ -28,8 +28,7 @@ def remove_outliers(rows: Profiles, profile: Profile, candidates: Candidates) ->
         return candidates
     usual_levels = _find_usual_levels(rows, profile["traits"]["levels"], group_count, candidates)
     clients, distances, alignments = candidates
-    is_added_usual = _compare_added_levels(rows["max_added_level"][clients], profile["max_added_level"])
-    is_added_usual &= _compare_added_levels(rows["mean_added_level"][clients], profile["mean_added_level"])
+    is_added_usual = _check_added_statistics(rows, profile, clients)
     count = 0
     for position, client_index in enumerate(clients):
         levels, is_usual = rows[client_index]["traits"]["levels"], is_added_usual[position]
@@ -46,13 +45,39 @@ def remove_outliers(rows: Profiles, profile: Profile, candidates: Candidates) ->
 
 
 @compile_kernel
-def _compare_added_levels(levels: NDArray[np.uint8], own_level: int) -> NDArray[np.bool_]:
-    """Return whether each of `levels` is usual. The level 0 is that of an upload without added statistics."""
-    if not own_level:  # Its model gets none of them.
-        return np.ones(len(levels), np.bool_)
-    usual = max(find_positive_median(np.append(levels, own_level).astype(np.float64)), own_level)
-    usual = min(usual, own_level + _MAX_USUAL_OCTAVES * LEVELS_PER_OCTAVE)
-    return levels <= usual + LEVELS_PER_OCTAVE * math.log2(MAX_VARIANCE_RATIO) / 2
+def _check_added_statistics(rows: Profiles, profile: Profile, clients: ClientIndexes) -> NDArray[np.bool_]:
+    """Return whether the statistics that extensions have added are usual in each upload of `clients`."""
+    if not profile["max_added_level"]:  # Its model gets none of them.
+        return np.ones(len(clients), np.bool_)
+    counts = np.array([rows[index]["training"]["addition_count"] for index in clients])
+    own_count, own_max = profile["training"]["addition_count"], profile["max_added_level"]
+    max_levels, mean_levels = rows["max_added_level"][clients], rows["mean_added_level"][clients]
+    is_usual = _compare_added_levels(max_levels, counts, own_max, own_count)
+    is_usual &= _compare_added_levels(mean_levels, counts, profile["mean_added_level"], own_count)
+    # An earlier shape has a subset of the client's layers, so the largest level of those bounds it too.
+    merged_counts = np.maximum(counts, own_count)
+    is_usual &= (counts >= own_count) | _compare_added_levels(max_levels, merged_counts, own_max, own_count)
+    return is_usual
+
+
+@compile_kernel
+def _compare_added_levels(
+    levels: NDArray[np.uint8], addition_counts: NDArray[np.uint8], own_level: int, own_count: int
+) -> NDArray[np.bool_]:
+    """Return whether each of `levels` is usual among the uploads that have the same added statistics.
+
+    The level 0 is that of an upload without any.
+    """
+    is_usual = np.ones(len(levels), np.bool_)
+    for addition_count in np.unique(addition_counts):
+        indexes = np.flatnonzero(addition_counts == addition_count)
+        values = levels[indexes].astype(np.float64)
+        usual = find_positive_median(values)
+        if addition_count == own_count:
+            usual = max(find_positive_median(np.append(values, own_level)), own_level)
+            usual = min(usual, own_level + _MAX_USUAL_OCTAVES * LEVELS_PER_OCTAVE)
+        is_usual[indexes] = values <= usual + LEVELS_PER_OCTAVE * math.log2(MAX_VARIANCE_RATIO) / 2
+    return is_usual
 
 
 @compile_kernel

@@ -37,9 +37,10 @@ PROFILE_TRAITS_DTYPE = np.dtype(
     ],
     align=True,
 )
-ADDED_LEVEL_NAMES = "max_added_level", "mean_added_level"
+ADDED_LEVEL_NAMES = "max_added_level", "mean_added_level", "addition_count"
 """The largest and the mean level of the layers whose running statistics `levels` does not cover, since an
-extension added them, or 0. A layer's level is that of its root mean square."""
+extension added them, and the number of such extensions, or 0. A layer's level is that of its root mean
+square. The levels are comparable only if that number is equal."""
 TRAITS_DTYPE = np.dtype(PROFILE_TRAITS_DTYPE.descr + [(name, "u1") for name in ADDED_LEVEL_NAMES], align=True)
 Traits: TypeAlias = NDArray[np.void]
 """One element of `TRAITS_DTYPE` for each upload."""
@@ -57,9 +58,10 @@ _STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
 SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
 """`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
 STATISTIC_DTYPE = np.dtype(
-    [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "is_added", "start")]
+    [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "additions", "start")]
 )
-"""Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`."""
+"""Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`.
+`additions` is 0 if `levels` covers the tensor, and otherwise the trait `addition_count`."""
 
 
 class TraitLayout(NamedTuple):
@@ -137,6 +139,7 @@ def _list_statistics(
     first = next((each for each in shapes if each.list_statistic_tensors()), shapes[0])
     covered = first.list_statistic_tensors()
     added = [tensor for tensor in shapes[-1].list_statistic_tensors() if tensor not in covered]
+    addition_count = len({tuple(each.list_statistic_tensors()) for each in shapes} - {(), tuple(covered)})
     layers: list[dict[str, int]] = [{}, {}]
     rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
     for is_added, (shape, tensors) in enumerate([(first, covered), (shapes[-1], added)]):
@@ -147,7 +150,9 @@ def _list_statistics(
             layer_name, is_variance = shape.unlisted.get(tensor.name, listed)
             layer = layers[is_added].setdefault(layer_name, len(layers[is_added])) % LEVEL_COUNT
             count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
-            rows.append((*locations[tensor.name], count, layer, is_variance, is_added, start))
+            rows.append(
+                (*locations[tensor.name], count, layer, is_variance, is_added * addition_count, start)
+            )
             initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
             start += count
     levels_per_layer = max(1, LEVEL_COUNT // len(layers[0])) if layers[0] else 0
@@ -260,7 +265,8 @@ def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array
     group_count, levels = layout.levels_per_layer, traits["levels"]
     added_levels = np.zeros(LEVEL_COUNT if group_count else 0, np.int64)
     for tensor in layout.statistics:
-        if tensor["is_added"]:
+        if tensor["additions"]:
+            traits["addition_count"] = tensor["additions"] % 256
             variance_sum = 0.0
             for index in range(tensor["count"]):
                 value = _load_magnitude(address, tensor, index, layout, half_values)
