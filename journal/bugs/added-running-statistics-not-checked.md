@@ -11,8 +11,15 @@
 **Rejected.** A new layout of the 128 levels would separate the clients of different shapes, and 0.5.0 would misread it. Merging added layers into existing levels would hide the smaller layer, and make upgraded clients outliers.
 
 **Cost.** With n added layers, an outlier in one that stays below the largest is found only from 4^n times the usual variance. An upload that a node of 0.5.0 received is not checked.
-After a further extension with far larger statistics, the others leave out its first clients until those are the majority.
+The first two clients of a later shape with further statistics are hardly checked by those of earlier shapes.
 
 **Test.** `tests/attention/test_added_statistics.py`.
 
 **A regression,** found by an independent tester (a model) of this fix. A client of the first shape lost its upgraded peers for statistics that its model lacks: RMSE 0.60 against 0.31. Such a client now ignores them. The test had asserted that exclusion, and now asserts the opposite for the first shape.
+
+**A second regression,** found by an independent tester (a model) of the client library. After two extensions, clients of the second shape gave upgraded peers no weight, because both bytes mixed in the third shape's layer: a squared error of 0.046 against 0.028.
+A very small added variance did the reverse. A third byte of padding now counts the extensions that have added statistics, and an upload is compared with those of the same count. The largest level also bounds uploads of earlier shapes.
+Test: `test_clients_of_two_extended_shapes_stay_neighbors`.
+
+**One outlier channel in a wide layer** passed, as an independent tester (a model) observed. A layer's level was its mean variance, which hid 770 times the usual variance in one of 256 channels.
+It is now the root mean square of the variances, which hides at most 62 times (both derived). The first test has such a layer.

@@ -1,11 +1,42 @@
-# Distinct clients beside a group stay averaged (open)
+# Distinct clients beside a precise group stayed averaged
 
-**Found by** an independent tester (a model) of the weights' fixes.
+**Found by** an independent tester (a model) of [the fixes of the weights](estimates-from-unrelated-clients.md), which caused it.
 
-**Symptom.** Four clients with a cosine of 0.3 have 5.5 times their RMSE alone. With 0.5.0 they had 1.01.
+**Symptom.** Four clients with a cosine of 0.3 had 5.5 times their RMSE alone, against 1.01 with 0.5.0. With more precise labels it was 20 times.
 
-**Cause.** Without the group, 0.5.0 averages them too. It was right only through the group's lower noise, on which [the estimates](estimates-from-unrelated-clients.md) no longer depend.
+**Causes.** 0.5.0 took the noise level from the whole fleet, so a precise group showed that the distinct clients' distances are no noise. Two later conditions left that group out:
 
-**Fix.** Not attempted yet.
+1. A converged group has tiny updates, so it counted as idle. The distinct clients separated, and merged again once the group had converged.
+2. Under slow training, blends bring the distinct clients over 4 times nearer to each other than to the group, so it counted as distant.
 
-**Test.** Expected failure: `test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group`.
+**Fix.** `_measure_precise_noise` in `attention/noise.py` compares distances *without blends*. Noisy members of the precise group have half the distance from it that they have from each other.
+The members of another group have more, and distinct clients the same. Only in that last case does the group's noise set the level.
+
+## Measurements
+
+Seeded regressions with one or two precise groups (4 to 16 clients) and 2 to 8 others, which share 0 to 90% of their model. They vary in features, rate, new rows and late joining.
+Each figure is the geometric mean of the others' RMSE over that alone, in 150 fleets that chose nothing. The count above 1.3 is in brackets.
+
+@TABLE@
+
+**Cost.** Noisy alike clients that differ from the precise group about as much as from each other lose each other, as with 0.5.0. So do up to seven beside three clients with the same rows, where 0.5.0 lost up to three.
+Both send the uploads of distinct clients beside a precise group. @COST@
+
+## Failed attempts
+
+The figures are for distinct clients in 120 development fleets: 3.09 before, 1.36 with 0.5.0, and 1.20 with the fix.
+
+| Attempt | Result |
+|---|---|
+| No idleness by distance | It leaves cause 2, and noisy members lose what they had gained over 0.5.0 |
+| Every candidate at the peers' distance joins their median | 1.39. Five of 420 generated fleets became over 10% worse |
+| The stored horizon for that distance | 1.46. Its margin doubles it under slow training, so the group looked like the client's own |
+| The horizon of `training_rate` | 1.59 |
+| A third instead of half as many precise clients, from the first sync, each client at its own rate | 1.10, but five tests failed: a pair measured a tenth of its rate, and eight near copies separated 20 alike clients |
+| A quarter instead of a tenth of the peers' noise | No gain, and three generated fleets over 10% worse |
+
+**Still open.** Distinct clients that are over twice as many as the group stay averaged, as with 0.5.0, and at exactly twice they have about 3 times their error alone.
+That is [the case without a group](distinct-clients-stay-averaged.md).
+
+**Tests.** In `tests/attention/test_independence.py`: `test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group` and `test_distinct_clients_do_as_well_as_alone_beside_a_precise_group`.
+`test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones` guards the required count.

@@ -18,7 +18,7 @@ An earlier release's command, or a cluster at level 1, drops the seed from an im
 - A second, secret sketch that only excludes candidates. It would cover existing federations, but the profile has no room for it, and it needs a second pass over each upload.
 
 **Cost.** Federations of one architecture no longer share their projection. For 50,000 parameters, each takes 1 to 2 ms once and 50 to 70 KB on each node. The effect on the throughput of many federations was not measured.
-Beyond 512 parameters, two federations with the same uploads have slightly different weights. The tests fix the seed with `FEDKIN_SKETCH_SEED`, except those below.
+Beyond 512 parameters, two federations with the same uploads have slightly different weights. The tests set a fixed secret seed with `FEDKIN_SKETCH_SEED`, except those below, which use random ones.
 
 **Tests.** `tests/access/test_sketch_seed.py`, on nodes. With the public seed, the crafted upload has a weight of 0.17, and with 1,499 other seeds at most 0.027, like any distant upload.
 

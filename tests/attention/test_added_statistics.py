@@ -53,6 +53,7 @@ class ExtendedFleet:
         (ADDED, {"large.running_var": 1e6}),
         (ADDED, {"small.running_var": 10}),
         (ADDED, {"small.running_mean": -30}),
+        ({"wide.running_var": np.ones(256, np.float32)}, {"wide.running_var": 200}),
         ({"first.running_var": np.ones(12, np.float32)}, {"first.running_var": 1e3}),
     ],
 )

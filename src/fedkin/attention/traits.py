@@ -39,8 +39,8 @@ PROFILE_TRAITS_DTYPE = np.dtype(
 )
 ADDED_LEVEL_NAMES = "max_added_level", "mean_added_level", "addition_count"
 """The largest and the mean level of the layers whose running statistics `levels` does not cover, since an
-extension added them, and the number of such extensions, or 0. A layer's level is that of its root mean
-square. The levels are comparable only if that number is equal."""
+extension added them, and the number of such extensions, or 0. A layer's level is that of the root mean
+square of its variances. The levels are comparable only if that number is equal."""
 TRAITS_DTYPE = np.dtype(PROFILE_TRAITS_DTYPE.descr + [(name, "u1") for name in ADDED_LEVEL_NAMES], align=True)
 Traits: TypeAlias = NDArray[np.void]
 """One element of `TRAITS_DTYPE` for each upload."""
@@ -267,11 +267,12 @@ def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array
     for tensor in layout.statistics:
         if tensor["additions"]:
             traits["addition_count"] = tensor["additions"] % 256
-            variance_sum = 0.0
+            square_sum = 0.0  # A plain mean would hide one large variance among many channels.
             for index in range(tensor["count"]):
                 value = _load_magnitude(address, tensor, index, layout, half_values)
-                variance_sum += value if tensor["is_variance"] else value * value
-            level = _compute_level(variance_sum / tensor["count"], True)
+                variance = value if tensor["is_variance"] else value * value
+                square_sum += variance * variance
+            level = _compute_level(math.sqrt(square_sum / tensor["count"]), True)
             added_levels[tensor["layer"]] = max(added_levels[tensor["layer"]], level)
             continue
         for group in range(group_count):
