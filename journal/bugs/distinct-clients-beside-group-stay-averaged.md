@@ -15,12 +15,18 @@ The members of another group have more, and distinct clients the same. Only in t
 ## Measurements
 
 Seeded regressions with one or two precise groups (4 to 16 clients) and 2 to 8 others, which share 0 to 90% of their model. They vary in features, rate, new rows and late joining.
-Each figure is the geometric mean of the others' RMSE over that alone, in 150 fleets that chose nothing. The count above 1.3 is in brackets.
+Each figure is the geometric mean of the others' RMSE over that alone, in 100 fleets that chose nothing. The count above 1.3 is in brackets.
 
-@TABLE@
+| The others are | 0.5.0 | Before | After |
+|---|---|---|---|
+| Distinct | 1.45 (21) | 2.85 (53) | 1.27 (20) |
+| A noisy group | 0.900 | 0.813 | 0.833 |
+| Noisy members of a precise group | 0.796 | 0.757 | 0.765 |
+
+The 420 generated fleets from number 6000 have 0.9997 times their earlier error, and none is over 2% worse. The 11 held-out fleets keep their documented errors within 0.001.
 
 **Cost.** Noisy alike clients that differ from the precise group about as much as from each other lose each other, as with 0.5.0. So do up to seven beside three clients with the same rows, where 0.5.0 lost up to three.
-Both send the uploads of distinct clients beside a precise group. @COST@
+Both send the uploads of distinct clients beside a precise group. Against 0.5.0, 6 of the 200 fleets with noisy clients are over 5% worse, by up to 32%, and 63 are better.
 
 ## Failed attempts
 
@@ -37,6 +43,8 @@ The figures are for distinct clients in 120 development fleets: 3.09 before, 1.3
 
 **Still open.** Distinct clients that are over twice as many as the group stay averaged, as with 0.5.0, and at exactly twice they have about 3 times their error alone.
 That is [the case without a group](distinct-clients-stay-averaged.md).
+Three of the 100 fleets are still far worse than with 0.5.0, at 1.4 to 6.8 times the error alone, and 18 are better. All three have 50 parameters, where chance probably moves a distance beyond the factor of 1.5, so that single syncs blend.
 
 **Tests.** In `tests/attention/test_independence.py`: `test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group` and `test_distinct_clients_do_as_well_as_alone_beside_a_precise_group`.
 `test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones` guards the required count.
+`test_distinct_clients_do_as_well_as_alone_beside_a_small_group` is an expected failure.

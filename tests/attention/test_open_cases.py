@@ -6,6 +6,7 @@ import pytest
 from tests.attention.fleet import AttentionDriver, draw_groups
 from tests.attention.member_fleet import Member, MemberFleet
 from tests.attention.test_consensus import create_alike_task
+from tests.attention.test_independence import share_coefficients
 from tests.attention.test_kinship import compute_error_ratios, create_task, run_upgraded_fleet
 
 
@@ -75,3 +76,14 @@ def test_weakly_different_groups_separate():
         fleet.coefficients = fleet.coefficients[:2].sum(axis=0) / 2**0.5 + 0.12 * fleet.coefficients
         shares.append(fleet.sum_unlike_weights(fleet.run_passes(40))[-10:].mean())
     assert np.mean(shares) < 0.05
+
+
+@expect_failure("a few precise clients can also be alike ones with the same rows")
+def test_distinct_clients_do_as_well_as_alone_beside_a_small_group():
+    ratios = []
+    for seed in range(4):
+        fleet = MemberFleet([Member(group, 400) for group in (0, 0, 0, *range(1, 11))], seed, 100, 0.1)
+        share_coefficients(fleet, 0.3)
+        fleet.run_passes(40)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[3:].mean())
+    assert np.mean(ratios) < 1.15
