@@ -1,6 +1,7 @@
 """`fedkin simulate` and `fedkin demo` against real nodes."""
 
 import json
+import os
 
 import numpy as np
 import pytest
@@ -43,7 +44,7 @@ def test_cluster_simulation_agrees_with_the_offline_evaluation(cluster, tmp_path
     )
     assert result.exit_code == 0, result.output
     task = create_retail_task(0, 10)
-    aggregator = aggregator_type(Fleet(task, 0, 5))
+    aggregator = aggregator_type(Fleet(task, 0, 5), sketch_seed=os.environ["FEDKIN_SKETCH_SEED"])
     aggregator.client_ids = [task.get_store(index).client_id for index in range(10)]
     expected = run_rounds(aggregator).client_errors
     errors = [record["wape"] for record in read_records(tmp_path, f"{encoding}/stores-0.jsonl")]

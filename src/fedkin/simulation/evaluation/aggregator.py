@@ -79,10 +79,14 @@ class SyncRecord(NamedTuple):
 class ServerAggregator(SequentialAggregator):
     """The attention code that a node runs."""
 
-    def __init__(self, fleet: Fleet, settings: FederationSettings | None = None) -> None:
+    def __init__(
+        self, fleet: Fleet, settings: FederationSettings | None = None, sketch_seed: str = ""
+    ) -> None:
         super().__init__(fleet)
         settings = settings or FederationSettings()
-        self.sketcher = Sketcher(self.schema, self.initial.view(np.uint8), settings.running_statistics or ())
+        self.sketcher = Sketcher(
+            self.schema, self.initial.view(np.uint8), settings.running_statistics or (), seed=sketch_seed
+        )
         self.attention = Attention(settings, self.sketcher)
         self.history: list[SyncRecord] = []
 

@@ -13,13 +13,16 @@ from fedkin.simulation.evaluation.task import Fleet, Matrix
 class EncodedAggregator(ServerAggregator):
     """Runs the client's encoder and decoder and the node's sketch and blend in every sync."""
 
-    def __init__(self, fleet: Fleet, settings: FederationSettings | None = None) -> None:
+    def __init__(
+        self, fleet: Fleet, settings: FederationSettings | None = None, sketch_seed: str = ""
+    ) -> None:
         super().__init__(fleet, settings)
         self._encoded_schema = Int8Schema(self.schema, self.initial.view(np.uint8))
         self.sketcher = Sketcher(
             self._encoded_schema,
             self.initial.view(np.uint8),
             self.attention.settings.running_statistics or (),
+            seed=sketch_seed,
         )
         self._payloads = np.zeros((len(self.models), self._encoded_schema.size_bytes), np.uint8)
         self.client_ids = list(map(str, range(len(self.models))))
