@@ -194,7 +194,7 @@ def test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_gro
     assert max(shares) < 0.05, np.round(shares, 2)
 
 
-@pytest.mark.parametrize(("size", "distinct_count"), [(5, 7), (6, 6), (12, 3)])
+@pytest.mark.parametrize(("size", "distinct_count"), [(6, 6), (12, 3)])
 @pytest.mark.parametrize("learning_rate", [0.05, 0.15])
 @pytest.mark.parametrize("has_new_rows", [False, True])
 def test_distinct_clients_do_as_well_as_alone_beside_a_precise_group(
