@@ -6,7 +6,7 @@ Independent testers (models) of access, of stress and of lost fixes listed them.
 |---|---|
 | Without an archive, a renewal makes a deletion or `restore --replace` refuse | True, and open: `test_renewals_do_not_block_a_deletion_without_an_archive`. The ledger compares one time that renewals raise too. Renewals stop in a suspension |
 | A refused `enroll` leaves files with invalid tokens | Intended. A file is on disk before its token is valid, and the next run registers it |
-| `/v1/usage` briefly showed 48 uploads at a limit of 40 | Each node counts expired uploads after its own checkpoint, while others already admit new ones. It never shows too few |
+| `/v1/usage` briefly showed 48 uploads at a limit of 40 | Each node counts expired uploads after its own checkpoint, while others already admit new ones |
 | A killed node loses the counts of its last second | The entry itself precedes the download. Counts and outcomes follow within a second, as the manual says |
 | A refused read gets a retry time while other nodes are idle | [It is now bounded](lost-slice-leaves-clients-waiting.md). Peers report only their queues of uploads, which are short while a lost slice stalls all reads |
 | The prefetch, a slow survivor and cold caches delay models | Matters of speed, which the manual lists |

@@ -382,6 +382,7 @@ def test_revocation_fails_until_the_end_of_the_issued_tokens_is_archived(tmp_pat
                     cluster.admin.rotate_client("chain", "a")
             for _ in range(2):
                 assert "a restore would undo" in run_command(cluster, *arguments, exit_code=1)
+        clusters.wait_until_archived(cluster)
         run_command(cluster, *arguments)
 
 

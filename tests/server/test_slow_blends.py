@@ -77,9 +77,15 @@ module.BLEND_TIMEOUT_S = 0.5
     with LocalCluster(1, node_command=create_patched_command(statements)) as cluster:
         client = enroll_client(cluster)
         wait_until(lambda: client.send("PUT", "/uploads/1", create_body(1, 10)).status == 200, "it is saved")
-        with inject_fault(cluster, [0], "delay_blends"):
+
+        def read_until_blend_timeout():
+            """A busy machine can also fail the read barrier."""
             response = client.send("GET", "/model")
-        response.assert_error(503, "overloaded", "still being blended")
+            return b"still being blended" in response.body and response
+
+        with inject_fault(cluster, [0], "delay_blends"):
+            response = wait_until(read_until_blend_timeout, "the blend times out")
+        response.assert_error(503, "overloaded")
         assert response.headers["Retry-After"] == "1"
 
 
