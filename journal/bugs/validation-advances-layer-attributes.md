@@ -15,3 +15,5 @@
 **Cost.** `fit` copies the tensors in such attributes, and a cache that only validation fills is computed again.
 
 **A regression of that fix,** found by an independent tester (a model) of this fix. A list was not reset while its running sum was, so a window's mean stayed at 2.48 for 9.94. Half a reset is a state that the layer never had. A constant of 120 MB also cost 40 times the CPU. The layers now use the optimizers' `Snapshot`, which restores containers in place, and a layer above 4 MiB of attributes is left alone as a whole (`WindowLayer` in the same test). An interrupt during the upload had also reset the uploaded pass's attributes (`test_call_that_is_interrupted_in_its_upload_keeps_the_attributes_of_its_pass`).
+
+**A regression of that repair,** found by an independent tester (a model) of the clients. Beyond 4 MiB the non-persistent buffers were still reset, but not a `cached_length` beside them, so `fit` raised. Such a layer's attributes are bound to their earlier objects again, without a copy of their contents, as in 0.5.0 (`test_cache_and_its_length_are_reset_together_beside_a_large_attribute`).

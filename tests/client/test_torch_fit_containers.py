@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from tests.client.test_torch_fit_isolation import create_linear, create_program  # noqa: F401
-from tests.client.torch_modules import nn
+from tests.client.torch_modules import nn, torch
 
 # isort: split
 from torch.fx.immutable_collections import immutable_dict, immutable_list
@@ -80,6 +80,26 @@ class StatefulLayer(nn.Module):
 
     def forward(self, inputs):
         return self.trained(inputs) * (1 + 1 / (1 + self.advance_state(self.state, self.training)))
+
+
+class GrowingCacheLayer(nn.Module):
+    """Only validation needs the longer table, and the vocabulary exceeds the limit of copied attributes."""
+
+    def __init__(self):
+        super().__init__()
+        self.trained, self.vocabulary, self.cached_length = create_linear(), list(range(70_000)), 0
+        self.register_buffer("table", torch.ones(0), persistent=False)
+
+    def forward(self, inputs):
+        if (length := 10 if self.training else 20) > self.cached_length:
+            self.table, self.cached_length = torch.ones(length), length
+        return self.trained(inputs) * self.table[length - 1]
+
+
+def test_cache_and_its_length_are_reset_together_beside_a_large_attribute(create_program):  # noqa: F811
+    program, expected = (create_program(GrowingCacheLayer) for _ in range(2))
+    for _ in range(2):
+        assert program.fit_module().digest == expected.sync_module().digest
 
 
 @pytest.mark.parametrize("schedules_each_step", [False, True])

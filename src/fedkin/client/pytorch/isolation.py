@@ -1,7 +1,7 @@
 """Keeps the passes that `fit` does not upload from changing the module's modes and unsaved tensors."""
 
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import TypeAlias
 
 import torch
@@ -131,9 +131,13 @@ class _LayerSnapshot:
         self._snapshots[0].add_value(tuple(self._buffers.values()))
         base_ids = {id(vars(layer).get(name)) for name in BASE_ATTRIBUTE_NAMES}
         attributes = Snapshot(base_ids, persistent_addresses, MAX_COPIED_ATTRIBUTE_BYTES)
-        with suppress(OverflowError):
+        try:
             attributes.add_value(vars(layer))
-            self._snapshots.append(attributes)
+        except OverflowError:
+            # The buffers are reset anyway, so the attributes that describe them get their earlier objects.
+            attributes = Snapshot(set(map(id, vars(layer).values())))
+            attributes.add_value(vars(layer) if self._buffers else None)
+        self._snapshots.append(attributes)
 
     def restore_values(self) -> None:
         for name, original in self._buffers.items():
