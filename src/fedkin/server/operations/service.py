@@ -8,7 +8,7 @@ import structlog
 
 from fedkin.ledger import lookups
 from fedkin.ledger.ledger import READ_TIMEOUT_S
-from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.outcomes import Outcome, Verdict
 from fedkin.ledger.rules.retention import get_receipt_round_id
 from fedkin.ledger.sequences import MAX_RANGE_COUNT, contains_sequence
 from fedkin.ledger.state import Upload
@@ -172,7 +172,7 @@ class SyncService:
                 if is_counted := await self._storage.wait_until_counted(runtime, deadline):
                     outcome = await self._coordinator.commit_upload(pending := create_upload())
             if outcome.verdict is Verdict.NOT_DURABLE:  # A resize has advanced, or a holder has a new disk.
-                outcome = await self._coordinator.commit_upload(pending := create_upload())
+                outcome = await self._repeat_upload(pending := create_upload())
             if (upload := outcome.upload) and outcome.model and pending.draft:
                 assert isinstance(pending.model, ModelBytes)
                 info = pending.draft.plan.describe_model(upload, outcome.model)
@@ -197,6 +197,16 @@ class SyncService:
             )
         error_type = StorageLimitError if verdict is Verdict.STORAGE_LIMIT else UploadRefusedError
         raise error_type(f"the ledger rejected the upload: {verdict.value}")
+
+    async def _repeat_upload(self, upload: PendingUpload) -> Outcome:
+        """It is never refused: the log can get the first record again, after a resize has been suspended."""
+        try:
+            outcome = await self._coordinator.commit_upload(upload)
+        except UnavailableError as error:
+            raise OutcomeUnknownError(f"the upload's second attempt has failed: {error}") from error
+        if outcome.verdict is Verdict.NOT_DURABLE:
+            raise OutcomeUnknownError(f"the ledger rejected the upload twice: {outcome.verdict.value}")
+        return outcome
 
     async def _check_min_version(self, caller: Caller, min_version: int, arrived_at: float) -> None:
         """Refuse an upload whose model could get a version that the client has received for another."""
