@@ -186,3 +186,13 @@ def test_erasure_beside_unreadable_receipts_keeps_the_uploads_of_other_clients_u
         wait_for_response(client, "PUT", "/uploads/2?return=model", body)
         lineage = client.send("GET", f"/models/{client.send('GET').json['version']}/lineage").json["lineage"]
         assert [(each["client_id"], each["sequence"]) for each in lineage] == [("c", 2), ("b", 1)]
+
+
+async def test_lookups_wait_for_their_threads_at_the_limit_of_threads(tmp_path, monkeypatch):
+    replica = await create_replica(tmp_path / "ledger", 3)
+    client = replica.state.federations["f"].clients["a"]
+    monkeypatch.setattr(lookups, "LOOKUP_TIMEOUT_S", 60)
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't start new thread")))
+        assert await lookups.find_uploads(replica, [client.upload.upload_id]) == [client.upload]
+        assert (await lookups.find_upload(replica, "f", client, 1)).sequence == 1

@@ -37,6 +37,7 @@ DAMAGES = {
     "client_key": lambda path: run_statement(
         path, "UPDATE clients SET client_index = 64 WHERE client_index = 1"
     ),
+    "value_type": lambda path: run_statement(path, "UPDATE cluster SET data = CAST(x'ff' AS TEXT)"),
     "definition_key": lambda path: run_statement(path, "UPDATE definitions SET name = name || 'x'"),
 }
 

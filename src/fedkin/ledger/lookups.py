@@ -6,19 +6,19 @@ They raise `UnavailableError`.
 import asyncio
 import copy
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
 from fedkin.ledger.replica import Replica
 from fedkin.ledger.state import Client, Model, Upload
+from fedkin.protocol.concurrency import ThreadPool
 from fedkin.protocol.errors import UnavailableError
 
 LOOKUP_TIMEOUT_S = 2.0
 # Lookups that hang must not use up the threads of the loop's default executor.
-_executor = ThreadPoolExecutor(4, "history-lookup")
+_executor = ThreadPool(4, "history-lookup")
 # A miss by sequence or version reads the index of every piece, which must not delay the reads of models.
-_scan_executor = ThreadPoolExecutor(4, "history-scan")
+_scan_executor = ThreadPool(4, "history-scan")
 
 ResultT = TypeVar("ResultT")
 
@@ -89,7 +89,7 @@ async def list_models(
 
 
 async def _run_lookup(
-    replica: Replica, lookup: Callable[[], ResultT], executor: ThreadPoolExecutor = _executor
+    replica: Replica, lookup: Callable[[], ResultT], executor: ThreadPool = _executor
 ) -> ResultT:
     try:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):

@@ -91,6 +91,8 @@ def is_damage(error: sqlite3.DatabaseError | UnicodeDecodeError) -> bool:
     """Other errors, such as a full disk or an SQLite that is too old, can occur on all nodes at once."""
     if isinstance(error, UnicodeDecodeError):  # SQLite's message quotes the text of a damaged schema.
         return True
+    if str(error).startswith("Could not decode to UTF-8"):  # A blob has become text. It has no error code.
+        return True
     code = getattr(error, "sqlite_errorcode", 0)
     return isinstance(error, InvalidRowError) or code & 0xFF in _DAMAGE_CODES or code in _READ_ERROR_CODES
 
