@@ -108,8 +108,7 @@ def create_weekly_peak(generator, seed):
 def create_lasting_rise(generator, seed):
     means = create_means(generator, 7 * (16, 30)[seed % 2])
     means[-7 * (4 + seed % 3) :] *= generator.uniform(3, 10)
-    # Training takes a part of the rise for growth.
-    return Scenario(means, len(PRODUCTS), tolerance=0.4)
+    return Scenario(means, len(PRODUCTS), tolerance=0.15)
 
 
 def compute_order(scenario, generator, today=None):
@@ -179,23 +178,30 @@ def test_order_follows_a_launch_that_has_decayed_for_five_weeks():
     assert order[0] == pytest.approx(means[-7:, :5].sum(), rel=0.5)
 
 
-@pytest.mark.parametrize(
-    "day_count",
-    [
-        pytest.param(
-            60, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the level keeps the peak")
-        ),
-        120,
-        150,
-        300,
-    ],
-)
+@pytest.mark.parametrize("day_count", [60, 120, 150, 300])
 def test_december_peak_is_not_expected_on_the_same_days_of_january(day_count):
     means = np.full((day_count + 7, len(PRODUCTS)), 20.0)
     means[-40:-25] *= 3
     scenario = Scenario(means, len(PRODUCTS))
     order, _ = compute_order(scenario, np.random.default_rng(0), datetime.date(2025, 1, 12))
     assert order[0] == pytest.approx(means[-7:].sum(), rel=0.2)
+
+
+def test_weekly_store_orders_its_demand_after_a_peak():
+    means = np.full((7 * 17, len(PRODUCTS)), 20.0)
+    means[-42:-28] *= 4
+    scenario = Scenario(means, len(PRODUCTS), None, 7)
+    order, _ = compute_order(scenario, np.random.default_rng(0), datetime.date(2025, 6, 2))
+    assert order[0] == pytest.approx(means[-7:].sum(), rel=0.05)
+
+
+def test_order_after_a_lasting_rise_is_the_new_demand():
+    means = np.full((7 * 17, len(PRODUCTS)), 20.0)
+    means[-35:] *= 10
+    order, _ = compute_order(
+        Scenario(means, len(PRODUCTS)), np.random.default_rng(0), datetime.date(2025, 6, 2)
+    )
+    assert order[0] == pytest.approx(means[-7:].sum(), rel=0.1)
 
 
 def test_median_after_the_peak_of_a_young_store_is_not_above_the_mean():

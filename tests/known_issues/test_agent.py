@@ -24,8 +24,8 @@ from tests.known_issues.marks import check_behavior, mark_known_issue
 __all__ = ["write_export"]
 
 
-def check_order(means, checked_count, tolerance, period_days=1):
-    scenario = Scenario(means, checked_count, None, period_days)
+def check_order(means, checked_count, tolerance):
+    scenario = Scenario(means, checked_count)
     (order, _, _), _ = compute_order(scenario, np.random.default_rng(0), datetime.date(2025, 6, 2))
     demand = means[-7:, :checked_count].sum()
     check_behavior(abs(order / demand - 1) < tolerance, f"the order is {order:.0f}, expected {demand:.0f}")
@@ -50,7 +50,7 @@ def test_order_follows_a_cycle_of_14_high_and_14_low_days():
     check_order(means, 5, 0.25)
 
 
-@mark_known_issue("the second peak counts as demand")
+@mark_known_issue("peaks on the last two days have the sales of a rise")
 def test_two_consecutive_bulk_sales_do_not_raise_the_order():
     means = create_means(200)
     means[-9:-7, :5] *= 7
@@ -64,20 +64,6 @@ def test_single_peak_of_the_only_earlier_year_does_not_recur():
     check_order(means, len(PRODUCTS), 0.15)
 
 
-@mark_known_issue("a weekly store's level keeps a part of a past peak")
-def test_weekly_store_orders_its_demand_after_a_peak():
-    means = create_means(7 * 16)
-    means[-42:-28] *= 4
-    check_order(means, len(PRODUCTS), 0.05, 7)
-
-
-@mark_known_issue("training takes a part of the rise for growth")
-def test_order_after_a_lasting_rise_is_the_new_demand():
-    means = create_means(7 * 16)
-    means[-35:] *= 10
-    check_order(means, len(PRODUCTS), 0.1)
-
-
 @mark_known_issue("training takes the missing sales for a fall of the whole store")
 def test_missing_product_does_not_raise_the_other_orders_of_a_weekly_store():
     history = create_history(np.full((40, 8), 100.0), 0, period_days=7)
@@ -86,7 +72,7 @@ def test_missing_product_does_not_raise_the_other_orders_of_a_weekly_store():
     check_behavior(ratio < 1.04, f"the other products get {ratio:.2f} times their demand")
 
 
-@mark_known_issue("only inspect and run ask whether a date begins or ends its week")
+@mark_known_issue("the library does not ask whether a date begins or ends its week")
 def test_read_sales_does_not_guess_the_meaning_of_weekly_dates(write_export):
     dates = np.datetime64("2024-01-07") + 7 * np.arange(12)
     path = write_export("|".join(["Date,SKU,Qty", *(f"{date},{code},50" for date in dates for code in "AB")]))

@@ -178,7 +178,11 @@ def _create_training_set(reader: WindowReader, history: SalesHistory) -> _Traini
         start = max(0, origin - length) if generator.random() < _SHORT_HISTORY_SHARE else 0
         columns = np.arange(product_count).repeat(steps.shape[1])
         recent = RecentSales(reader, origin, start)
-        parts.append(_create_examples(recent, history, columns, steps.ravel(), False))
+        part = _create_examples(recent, history, columns, steps.ravel(), False)
+        # Without an earlier year nothing predicts these, and the network would expect them at all origins.
+        if not history.is_mature:
+            part.units[recent.find_store_changes()[steps.ravel()]] = np.nan
+        parts.append(part)
         extrapolation_parts.append(recent.compute_plain_means()[columns])
     examples = Examples._make(map(np.concatenate, zip(*parts, strict=True)))
     targets = examples.targets

@@ -15,6 +15,7 @@ _WEEK_COUNTS = {1: 2, 7: 3}
 _MIN_CHANGE, _NOISE_MULTIPLE, _STEP_QUANTILE = np.log(1.3), 2, 0.7
 # Fewer steps often have one direction by chance.
 _MIN_TREND_STEP_COUNT = 3
+_MIN_RETURN_CHANGE = np.log(1.4)
 # By `period_days`. A change has ended if these last periods show less than this share of it.
 _LAST_PERIOD_COUNTS, _MIN_REMAINING_SHARE = {1: 4, 7: 1}, 0.6
 
@@ -64,6 +65,12 @@ def _estimate_noise(weeks: Floats, latest_count: int, log_levels: Floats, neares
     is_steep = (steps > _MIN_CHANGE / 2 + _NOISE_MULTIPLE * np.sqrt(step_variances)).sum(1) == step_counts
     is_steep &= (np.diff(weeks[:, -latest_count:]) * signs > 0).all(axis=1)
     is_trend = (steps > 0).sum(axis=1) >= np.maximum(step_counts, _MIN_TREND_STEP_COUNT - is_steep)
+    # Nor are the steps of a single peak or dip, if the latest weeks are like most of the earlier ones.
+    usual_counts = (np.abs(earlier_weeks - nearest[:, None]) < _MIN_CHANGE).sum(axis=1)
+    has_returned = 2 * usual_counts >= (~np.isnan(earlier_weeks)).sum(axis=1).clip(4)
+    is_event = (nearest[:, None] - earlier_weeks) * signs > _MIN_RETURN_CHANGE
+    has_returned &= np.count_nonzero(np.diff(is_event, prepend=False, append=False), axis=1) == 2
+    is_trend |= has_returned & (np.abs(nearest - log_levels) > _MIN_RETURN_CHANGE)
     # The Poisson part of a step is smaller at a higher level. The larger of its two weeks determines it,
     # since a week without sales beside a large one is lumpy demand.
     min_variance = (_MIN_CHANGE / _NOISE_MULTIPLE) ** 2

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedkin.forecast.closures import find_trading_periods
 from fedkin.forecast.history import Floats
@@ -30,6 +31,7 @@ _WEEKDAY_HALF_LIFE_DAYS = 21
 _MAX_USUAL_WEEKDAY_RANGE = math.log(2)
 # A product with at most this share of the longest history counts as new.
 _NEW_PRODUCT_SHARE = 0.2
+_MIN_STORE_CHANGE, _STORE_OFFSET_UNITS = math.log(2), 20
 
 
 class LogRatios(NamedTuple):
@@ -120,6 +122,19 @@ class RecentSales:
         log_indexes = self.reader.read_log_indexes(self.origin + np.arange(self.reader.max_horizon))
         log_indexes = (log_indexes - self.usual_log_indexes[:, None]).clip(-_MAX_LOG_FACTOR, _MAX_LOG_FACTOR)
         return np.asarray(self.seasons.future * np.exp(log_indexes))
+
+    def find_store_changes(self) -> NDArray[np.bool_]:
+        """Return, per step of the horizon, whether the store's week up to it is far from the levels."""
+        reader, periods = self.reader, self.origin + np.arange(self.reader.max_horizon)
+        units = reader.units[periods].T
+        is_used = (~np.isnan(units) & self.has_sales[:, None]).astype(np.float32)
+        covariates = reader.read_covariates(periods, np.arange(len(units))[:, None])
+        window = Window(np.nan_to_num(units) * is_used, is_used, covariates, reader.read_log_indexes(periods))
+        totals, expected_totals = (
+            np.convolve(each, np.ones(7 // reader.period_days))[: len(periods)] + _STORE_OFFSET_UNITS
+            for each in (window.units.sum(axis=0), self.levels @ (is_used * self.compute_factors(window)))
+        )
+        return np.asarray(np.abs(np.log(totals / expected_totals)) > _MIN_STORE_CHANGE)
 
     def compute_plain_means(self) -> Floats:
         """Return a forecast that errs, in total over many origins, only if sales grow or shrink."""
