@@ -125,3 +125,32 @@ def test_product_that_is_planned_before_the_stores_first_sale_stays_in_the_order
     rows += create_rows(map(add_days, range(opening_day, 0)), 20, 2.5, products="ab")
     orders = get_orders(load_store(rows, "date,product,units,price"))
     assert 0 < orders["c"]["mean_units"] < 20 and orders["a"]["mean_units"] == pytest.approx(140, rel=0.3)
+
+
+@pytest.mark.parametrize(
+    ("last_sale_day", "plan_day", "order_day"), [(-1, 1, 2), (-1, 0, 5), (-3, -1, 0)], ids=str
+)
+def test_planned_price_lasts_beyond_the_order_date(load_store, last_sale_day, plan_day, order_day):
+    """The product's earlier cuts lasted one day, and doubled its sales."""
+    days = range(-150, last_sale_day + 1)
+    rows = [(add_days(day), "a", *((40, 1.4) if day % 20 == 8 else (20, 2))) for day in days]
+    rows += create_rows(map(add_days, days), 20, 2, products="bcd")
+    orders = [
+        get_orders(
+            load_store(
+                [*rows, (add_days(day), "a", "", 1.4)],
+                "date,product,units,price",
+                order_date=add_days(order_day),
+            )
+        )["a"]["mean_units"]
+        for day in (plan_day, order_day)
+    ]
+    assert orders[0] == pytest.approx(orders[1], rel=0.05) and orders[0] > 200
+
+
+def test_todays_special_does_not_price_a_later_order(load_store):
+    days = range(-160, 1)
+    rows = [(add_days(day), "a", *((40, 1.4) if day % 20 == 0 else (20, 2))) for day in days]
+    rows += create_rows(map(add_days, days), 20, 2, products="bcd")
+    store = load_store(rows, "date,product,units,price", order_date=add_days(2))
+    assert get_orders(store)["a"]["mean_units"] == pytest.approx(140, rel=0.1)

@@ -229,10 +229,10 @@ class SalesHistory:
     def list_planned_periods(self, column: int) -> Indexes:
         return np.flatnonzero([] if self.plans is None else self.plans[:, column])
 
-    def fill_regular_prices(self, horizon: int, is_running: ArrayLike = False) -> Self:
+    def fill_regular_prices(self, horizon: int, is_running: ArrayLike = False, running_step: int = 0) -> Self:
         """Give the next `horizon` periods the expected price without a promotion, unless they have a plan.
 
-        `is_running` is, by product, whether the first of them has its price from sales instead of a plan.
+        `is_running` is, by product, whether the one at `running_step` has its price from sales, not a plan.
         The features fill a gap with the previous price, so a promotion's discount would otherwise never end.
         """
         count = self.period_count
@@ -240,8 +240,11 @@ class SalesHistory:
         prices = np.pad(self.prices, padding, constant_values=np.nan)
         promotions = np.pad(self.promotions, padding)
         known_prices = np.where(promotions == 0, prices, np.nan)
-        sale_prices = np.vstack([known_prices[:count], np.where(is_running, known_prices[count], np.nan)])
-        known_prices[count] = np.where(is_running, np.nan, known_prices[count])
+        running_period = count + running_step
+        sale_prices = known_prices[: running_period + 1].copy()
+        sale_prices[count:] = np.nan
+        np.copyto(sale_prices[-1], known_prices[running_period], where=np.asarray(is_running))
+        np.copyto(known_prices[running_period], np.nan, where=np.asarray(is_running))
         regular_prices, ratios = estimate_regular_prices(sale_prices, self.period_days)
         max_ratios, max_prices = ratios[0].max(axis=0), np.full_like(regular_prices, np.nan)
         for period in range(count, count + horizon):

@@ -96,16 +96,21 @@ class LocalData:
         self._training_count = holdout_stop - min(
             HOLDOUT_PERIOD_COUNTS[history.period_days], holdout_stop // 4
         )
-        running_date = np.datetime64(max(plan.first_running_date, self.window.gap_start))
-        extended = history.append_closed_periods(self.window.gap_period_count, running_date)
-        # The discount of a bulk sale is no regular price.
-        extended = dataclasses.replace(extended, prices=clear_bulk_prices(history, find_bulk_sales(history)))
+        running_date, gap_count = (
+            max(plan.first_running_date, self.window.gap_start),
+            self.window.gap_period_count,
+        )
+        running_step = min(gap_count, (running_date - self.window.gap_start).days // history.period_days)
         # `exclude_running_periods` has marked the rows of running sales as not in stock.
-        first_rows = sales.rows.filter(pl.col("date") == self.window.first_date)
+        first_rows = sales.rows.filter(pl.col("date") == running_date)
         running = first_rows.filter(~pl.col("in_stock").fill_null(True).any().over("product"))["product"]
         running_indexes = np.array(list(map(local_catalog.find_index, running)), np.int64)
         is_running = np.isin(history.product_indexes, running_indexes)
-        extended = extended.fill_regular_prices(MAX_HORIZON[history.period_days], is_running)
+        # The discount of a bulk sale is no regular price.
+        extended = dataclasses.replace(history, prices=clear_bulk_prices(history, find_bulk_sales(history)))
+        horizon = gap_count + MAX_HORIZON[history.period_days]
+        extended = extended.fill_regular_prices(horizon, is_running, running_step)
+        extended = extended.append_closed_periods(gap_count, np.datetime64(running_date))
         self._table = FeatureTable(extended, region)
         self._training_table = self._table.truncate(self._training_count)
         self._training_table.assumes_restocking = False
