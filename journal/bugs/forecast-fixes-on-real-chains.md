@@ -60,3 +60,18 @@ With these and [the later fixes](moved-product-keeps-old-weekdays.md), for seeds
 | M5, 4 stores | +0.14, +0.19 (0.09) | +0.18, +0.23 (0.23) | +0.90, +0.99 (0.36) | -4.18, -3.29 | 71.61, 71.74 |
 
 Errors are within two standard errors. Forecasts for Favorita and M5 are still higher than 0.5.0's by about three, which in these samples is toward no bias. The whole chains with 57 rounds were not run again.
+
+## The final forecaster
+
+With [the schedules by weekdays](changed-schedule-keeps-old-weekdays.md), [second bulk sales](consecutive-bulk-sales.md) and [the rules for rises and peaks](level-changes-teach-growth.md). Whole histories, one aggregator, 12 rounds and seed 1, for 0.5.0 and then now:
+
+| | `error` | `total_error` | `bias` |
+|---|---|---|---|
+| M5, 10 stores | 71.16, 70.98 | 27.81, 27.52 | -1.02, -1.47 |
+| Favorita, 30 stores | 13.17, 13.17 | 7.21, 7.17 | +0.24, +0.25 |
+| Rossmann, 70 stores | 8.73, 8.74 | 4.08, 4.09 | +1.29, +1.30 |
+| Orange juice, 30 stores | 52.85, 52.77 | 37.24, 37.28 | +8.46, +8.35 |
+
+The higher forecasts of the samples above did not recur in these larger ones, also before the last fixes: the bias then differed by -0.09, 0.00, +0.01 and -0.13. M5's bias differs by 0.9 between the two seeds above.
+
+With 70 days of history and 8 rounds, the rules for rises and peaks changed `total_error` by at most 0.03 points on any chain.

@@ -103,3 +103,15 @@ def test_forged_votes_do_not_multiply_an_order_under_an_offer():
 def test_lift_of_one_day_promotions_with_pairs_is_right_without_a_calendar():
     ratio, _ = compute_bundle_lift_ratios(2, 150, 12)
     check_behavior(ratio < 1.5, f"the lift is {ratio:.1f} times the true one")
+
+
+@mark_known_issue("a new schedule hides the product's earlier sales")
+def test_product_keeps_its_promotion_lift_after_a_change_of_its_schedule():
+    days = np.arange(207)
+    promotions = np.zeros((207, 8), bool)
+    promotions[:, 0] = ((days % 28 < 7) & (days < 160)) | (days >= 200)
+    means = np.where(promotions, 80.0, 20.0)
+    means[170:, 0] *= days[170:] % 7 < 2
+    table = FeatureTable(create_history(means[:200], 0, promotions=promotions))
+    order = forecast_demand(INITIAL_PARAMETERS, table, 7)[:, 0].sum()
+    check_behavior(abs(order / 160 - 1) < 0.25, f"the order is {order:.0f}, expected 160")
