@@ -10,11 +10,11 @@ Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| A snapshot does not drop an abandoned history from `legacy.sqlite`, whose rows are converted later | Read |
-| With retentions of seconds, a piece with pinned receipts is rewritten so often that a slow copy of the history starts again forever | Read |
-| In a resize's new log, etcd 3.6 can be refused beside 3.5.30, whose patch release is stored only once it votes (`check_version`) | Read |
 | With a stale NFS mount of the archive, systemd can fail before the node runs (`ReadWritePaths`) | Read |
-| No alert fires if all pods of one cluster lose their addresses beside a healthy cluster | Seen |
+| A restore over existing files keeps a later `members.1`, after which the node waits and serves nothing | Read |
+| On NFS, the lock of a data directory is local to one machine | Read |
+| A kernel that loads late can abort a node that lacks memory | Seen, under a lowered memory limit |
+| Without free descriptors, a removed node exits with 1 instead of erasing its data, and the status shows a failing purge for over a minute afterwards | Seen, under a lowered limit |
 
 ## Backup and restore
 
@@ -27,6 +27,7 @@ Paths are under `src/fedkin/`.
 | A paused former owner's late manifest with the same number could displace the one that an erasure has rewritten (`erase_clients`) | Read |
 | After the last node's upgrade, an idle federation shows the age of its last manifest as lag until its first rewrite | Read |
 | A model that a pending request built during a suspension, after the backup was read, answers 410 instead of 404 after the restore | Seen |
+| S3 servers without ListObjects v2 or without `Last-Modified`, and `AWS_ENDPOINT_URL_S3`, are untested | Read |
 
 ## Client library
 
@@ -45,8 +46,8 @@ Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| A backup that the command of 0.5.0 writes lacks the sketch's seed, so its profiles are invalid after a restore | Seen |
-| One outlier channel in a wide added layer passes the check of running statistics | Seen |
+| In the first sync after a rollback of all clients, unlike groups get a median weight of 0.12, and none three syncs later | Seen |
+| One noisy scalar, such as a temperature, keeps three distinct groups averaged, at 4.6 times the error alone | Seen |
 
 ## Store agent
 
@@ -62,7 +63,5 @@ Paths are under `src/fedkin/`.
 | Test | What it would miss |
 |---|---|
 | `test_extra_passes_are_within_the_documented_bounds` | 8 passes for each call, which the search with new rows needs |
-| `tests/cluster/test_disk_pairs.py` | A node that refuses every pair, also the valid ones |
 | `select_statements` in `faults/statements.py` | Some needless demands for a statement |
 | The lost slices in `tests/faults/test_slow_recovery.py` | The livelock of 0.5.0, on which they pass |
-| Every test of weights on a node | A dependence on the sketch's seed, since `tests/conftest.py` sets the public one |
