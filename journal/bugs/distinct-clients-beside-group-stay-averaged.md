@@ -19,7 +19,7 @@ Each figure is the geometric mean of the others' RMSE over that alone, in 100 fl
 
 | The others are | 0.5.0 | Before | After |
 |---|---|---|---|
-| Distinct | 1.45 (21) | 2.85 (53) | 1.27 (20) |
+| Distinct | 1.45 (21) | 2.85 (53) | 1.11 (13) |
 | A noisy group | 0.900 | 0.813 | 0.833 |
 | Noisy members of a precise group | 0.796 | 0.757 | 0.765 |
 
@@ -30,7 +30,7 @@ Both send the uploads of distinct clients beside a precise group. Against 0.5.0,
 
 ## Failed attempts
 
-The figures are for distinct clients in 120 development fleets: 3.09 before, 1.36 with 0.5.0, and 1.20 with the fix.
+The figures are for distinct clients in 120 development fleets: 3.09 before, 1.36 with 0.5.0, and 1.09 with the fix.
 
 | Attempt | Result |
 |---|---|
@@ -39,12 +39,14 @@ The figures are for distinct clients in 120 development fleets: 3.09 before, 1.3
 | The stored horizon for that distance | 1.46. Its margin doubles it under slow training, so the group looked like the client's own |
 | The horizon of `training_rate` | 1.59 |
 | A third instead of half as many precise clients, from the first sync, each client at its own rate | 1.10, but five tests failed: a pair measured a tenth of its rate, and eight near copies separated 20 alike clients |
+| Only if some peers still train (landed at first) | 1.20. Distinct clients that had converged alone counted as idle, and blended again |
+| One lower bound for all precise candidates (landed at first) | Two or three active clients lost each other beside the idle rest of their group in 4 to 6 of 24 seeds. The existing test showed it only with another BLAS kernel. Candidates that may be idle now need the peers' full distance; 0.85 of it left one seed |
 | A quarter instead of a tenth of the peers' noise | No gain, and three generated fleets over 10% worse |
 
-**Still open.** Distinct clients that are over twice as many as the group stay averaged, as with 0.5.0, and at exactly twice they have about 3 times their error alone.
+**Still open.** Distinct clients that are over twice as many as the group stay averaged, as with 0.5.0.
 That is [the case without a group](distinct-clients-stay-averaged.md).
 Three of the 100 fleets are still far worse than with 0.5.0, at 1.4 to 6.8 times the error alone, and 18 are better. All three have 50 parameters, where chance probably moves a distance beyond the factor of 1.5, so that single syncs blend.
 
 **Tests.** In `tests/attention/test_independence.py`: `test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group` and `test_distinct_clients_do_as_well_as_alone_beside_a_precise_group`.
-`test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones` guards the required count.
+`test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones` guards the required count, and `test_idle_rest_of_their_group_does_not_separate_active_clients` that bound.
 `test_distinct_clients_do_as_well_as_alone_beside_a_small_group` is an expected failure.

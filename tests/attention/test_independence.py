@@ -73,6 +73,16 @@ def test_active_clients_keep_each_other_while_most_of_their_group_idles(seed):
     assert (weights.sum(axis=2) - weights.diagonal(axis1=1, axis2=2)).mean() > 0.2
 
 
+@pytest.mark.parametrize("rate_factor", [0, 0.01])
+def test_idle_rest_of_their_group_does_not_separate_active_clients(rate_factor):
+    for seed in range(12, 24):
+        size, active_count = draw_values(seed, [10, 20], [2, 3])
+        fleet = MemberFleet(create_groups(2, size, 150), seed)
+        fleet.run_passes(30)
+        fleet.learning_rates[active_count:size] *= rate_factor
+        assert fleet.run_passes(60)[-20:].diagonal(axis1=1, axis2=2)[:, :active_count].mean() < 0.8, seed
+
+
 def measure_frequent_client(seed, initial_pass_count):
     """Return its mean error over that of training alone, and its mean weight on unlike clients."""
     size, sync_count = draw_values(seed, [3, 6], [50, 100])
@@ -194,7 +204,7 @@ def test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_gro
     assert max(shares) < 0.05, np.round(shares, 2)
 
 
-@pytest.mark.parametrize(("size", "distinct_count"), [(6, 6), (12, 3)])
+@pytest.mark.parametrize(("size", "distinct_count"), [(5, 7), (6, 6), (12, 3)])
 @pytest.mark.parametrize("learning_rate", [0.05, 0.15])
 @pytest.mark.parametrize("has_new_rows", [False, True])
 def test_distinct_clients_do_as_well_as_alone_beside_a_precise_group(

@@ -33,6 +33,8 @@ from fedkin.attention.table import TableArrays
 _TINY = 1e-60
 _MIN_MEDIAN_COUNT = 3
 """Among fewer peers, one outlier can be the median."""
+_MAX_ROUNDING_RATIO = 1e-10
+"""Noise below this fraction of the squared sketch is mostly rounding, from which no rate can be measured."""
 _REFERENCE_COUNT = 7
 """The peers' distance without blends is the median over this many of the nearest."""
 
@@ -77,12 +79,10 @@ def estimate_noise(
         grouped_noises[group, index], grouped_rates[group, index] = noises[index], row["training_rate"]
     group = 0 if grouped_noises[0].any() else 1
     peer_noises = grouped_noises[group]
-    peer_noise = find_positive_median(peer_noises)
-    if group == 0:
-        precise_noise = _measure_precise_noise(
-            table.rows, query, candidates, noises, peer_noises, constants, profile
-        )
-        peer_noise = precise_noise if precise_noise > 0 else peer_noise
+    precise_noise = _measure_precise_noise(
+        table.rows, query, candidates, noises, peer_noises, constants, profile
+    )
+    peer_noise = precise_noise if precise_noise > 0 else find_positive_median(peer_noises)
     # The client's distance from the initial parameters bounds the noise level, and so the harm by outliers.
     level = min(peer_noise, distances[nearest], 4 * compute_dot(query.sketch, query.sketch)) + _TINY
 
@@ -151,11 +151,15 @@ def _measure_precise_noise(
     references = np.array([_compute_unblended_distance(rows[index], own, min_rate) for index in nearest])
     reference, ratio = find_positive_median(references), constants.unblended_distance_ratio
     equidistant_noises, nearer_count = np.zeros(len(clients)), 0
+    max_idle_rate = constants.max_idle_rate_ratio * get_probe_rate(profile, constants.min_rate)
+    max_rounding = _MAX_ROUNDING_RATIO * compute_dot(query.sketch, query.sketch)
     for index in precise:
         row = rows[clients[index]]
         if distances[index] < ratio * reference:
             distance = _compute_unblended_distance(row, own, min_rate)
-            if distance < reference / ratio:
+            # A few active clients drift away together from the idle rest of their group.
+            may_be_idle = row["training_rate"] < max_idle_rate or noises[index] < max_rounding
+            if distance < reference * (constants.min_idle_distance_ratio if may_be_idle else 1 / ratio):
                 nearer_count += 1
             elif distance < reference * ratio and not _is_idle(row, 0.0, constants):
                 equidistant_noises[index] = noises[index]
