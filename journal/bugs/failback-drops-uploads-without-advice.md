@@ -19,4 +19,14 @@ An older file or snapshot of the owner's own disks gets no such refusal: the ope
 **Cost.** A listing of the backups and one manifest for each plan of a copy that has served. Not measured.
 
 **Another trigger.** An independent tester (a model) who read this fix restored from the archive while the owner still served, and resumed later. That is now refused too if the same backup has grown.
-`test_standby_does_not_serve_without_the_uploads_since_its_restore` shows it. If the owner has begun another backup since, the copy passes for a chosen previous one.
+`test_standby_does_not_serve_without_the_uploads_since_its_restore` shows it.
+
+**Two more triggers,** found by independent testers (models) who read that fix and ran an operator's procedures. Both were exemptions that guessed the operator's choice.
+
+| Trigger | Wrong guess | Fix |
+|---|---|---|
+| The owner began another backup after the standby's restore | A copy of an earlier backup was chosen with `--previous` | The import records which backup `--previous` has skipped, and only that one is exempt |
+| The successor started from copies of the owner's disks | A backup with this cluster's id is its own later state, which a rollback has undone | It is another cluster's if its `restore_count` is higher |
+
+The tests are that one and `test_former_owner_does_not_serve_without_the_uploads_of_copies_of_its_disks`. A node of 0.5.0 drops the skipped backup's index, and after its upgrade asks for `--accept-missing`.
+So does a snapshot from before two later starts from copies. Two copies of the same disks are still not told apart.

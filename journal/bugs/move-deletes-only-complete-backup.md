@@ -19,3 +19,7 @@
 | The move waited forever while a node of 0.5.0 wrote the destination's backup, since its manifests are never verified | They count as complete until all nodes are upgraded | `test_unverified_backup_is_complete_while_a_previous_release_may_write_it` |
 | An outage of the destination's own archive passed for that of a shared one, if both had one path | The source must report an error too | `test_move_fails_if_only_the_archive_of_the_destination_does` |
 | Without syncs the lag stayed 0, so the command never failed | It measures the duration of the errors itself, and ignores those of other federations | The same |
+
+**The outage of a shared archive** remained, as an independent tester (a model) who ran an operator's procedures found. The move does not wait then, so the source's deletion removed the only backup once the archive returned.
+A move's source now refuses its deletion while it cannot reach its archive. That also delays the deletion if the destination has another one. A deletion in the seconds between the end of the outage and the destination's first record still
+leaves no backup until the destination's is complete. `test_restore_in_the_source_of_a_move_deletes_no_upload_that_only_it_has` in `tests/transfer/test_outdated_copies.py` shows the refusal.

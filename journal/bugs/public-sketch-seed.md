@@ -9,7 +9,7 @@
 **Fix.** From level 2, a federation gets a random seed at its creation. It is part of the definition, so extensions, backups and moves keep it, and only an owner's export has it.
 The first 512 parameters keep the public map, since a single block hides nothing. So the weights of small models are unchanged.
 
-An earlier release's command, or a cluster at level 1, drops the seed from an import. A flag in each profile then marks its sketch as one of another projection, as after an upgrade: a client has no neighbors at its next sync, and no wrong ones.
+The command of 0.5.0 and a cluster at level 1 [used to drop the seed](import-drops-sketch-seed.md). That command still does if it imports into nodes of 0.5.0. A flag in each profile then marks its sketch as one of another projection, as after an upgrade: a client has no neighbors at its next sync, and no wrong ones.
 
 **Rejected.**
 

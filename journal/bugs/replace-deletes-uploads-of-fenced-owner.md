@@ -10,6 +10,10 @@ needs, deleted those uploads without a word, however many there were.
 **Fix.** It is refused if a fenced copy has a latest upload that is later than both its continuous backup and its last backup file. So `federation backup` ends the refusal.
 Rolled-back disks are not refused, since the cluster's own later backup has their uploads.
 
-**Test.** `test_restore_in_a_fenced_owner_deletes_no_upload_that_only_it_has` in `tests/transfer/test_outdated_copies.py`.
+**Test.** `test_restore_in_a_former_owner_deletes_no_upload_that_only_it_has` in `tests/transfer/test_outdated_copies.py`.
 
 **Cost.** Most failbacks after the loss of a busy site need that file, or `--accept-missing`.
+
+**Two more triggers,** found by an independent tester (a model) who ran an operator's procedures. The check depended on how the copy had lost its chain, so it missed an owner that was suspended by command, and a move's source.
+It now applies to every copy whose continuous backup has ended. In a move's source, an upload that the restored backup has does not count, so the destination's backup passes.
+`cluster status` names such uploads of a suspended copy too, and exits with 5. Neither counts an upload that a backup file has. The second test is `test_restore_in_the_source_of_a_move_deletes_no_upload_that_only_it_has`.

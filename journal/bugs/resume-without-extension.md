@@ -9,3 +9,11 @@
 **Fix.** `resume` is refused until they are repeated, or with `--accept-missing`.
 
 **Test.** `test_restore_without_the_federation_names_the_lost_extensions` in `tests/extension/test_restores.py`.
+
+**Bugs in the repetition,** found by an independent tester (a model) who ran an operator's procedures. The tests are in `tests/transfer/test_suspended_copies.py`.
+
+| Bug | Fix | Test |
+|---|---|---|
+| `extend` accepted the right tensors with other initial values, after which `resume` was refused for good | The command compares the digest too. Plain HTTP still does not | `test_missing_extension_is_repeated_only_with_its_values` |
+| `extend` failed once if it had to add a client with a partition, which raises the generation that it had read | It reads the generation afterwards | The same |
+| `rotate`, `revoke` and `erase` did not know a client that was enrolled after the backup | They repeat its enrollment first, as a change of partition does | `test_client_that_the_backup_lacks_can_be_changed_before_the_resumption` |

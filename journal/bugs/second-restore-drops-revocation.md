@@ -18,3 +18,5 @@ them first. The deletion expects the credential time that the check has seen, so
 
 **Elsewhere.** Partitions and settings that were changed during the suspension count too. Without an archive, so does every change that the command has not saved.
 `tests/transfer/test_site_sequences.py` runs seeded actions between `restore` and `resume`, with one archive, two and none.
+
+**Rollbacks of models** were missing from that list, as two independent testers (models) found. They count now: `test_replacement_does_not_drop_a_rollback_of_the_suspended_copy`.

@@ -1,11 +1,19 @@
 """A client cannot compute a change that the weighting does not see."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 import numpy as np
 import pytest
 
+from faults.next_release import get_release_path
+from faults.previous_release import PREVIOUS_RELEASE_OFFSET, has_previous_release, install_previous_release
+from faults.runner import LAUNCHER
 from fedkin.attention import Sketcher
 from fedkin.protocol.schema import Schema
 from fedkin.testing import LocalCluster
+from tests.archive.test_continuous_backup import SETTINGS, wait_for_backup
 from tests.attention.fleet import AttentionDriver
 from tests.transfer.commands import restart_nodes, resume_federation, run_command
 
@@ -71,6 +79,36 @@ def test_transferred_federation_keeps_its_seed(command, tmp_path):
             run_command(target, "federation", "restore", tmp_path / "backup")
             resume_federation(target, "chain", "--trust-credentials")
         assert_only_honest_neighbors(target)
+
+
+@pytest.mark.skipif(not has_previous_release(), reason="the repository lacks the previous release")
+def test_backup_by_the_command_of_the_previous_release_keeps_the_seed(tmp_path):
+    install_previous_release()
+    script = "import sys, faults.previous_release as release; release.execute_previous_release(sys.argv[1:])"
+    with LocalCluster(1) as cluster:
+        create_fleet(cluster)
+        arguments = "federation", "backup", "chain", tmp_path / "backup", "--admin-file", cluster.admin_path
+        subprocess.run([sys.executable, "-c", script, *arguments], check=True, cwd=Path(__file__).parents[2])
+        run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace")
+        resume_federation(cluster, "chain")
+        assert_only_honest_neighbors(cluster)
+
+
+@pytest.mark.skipif(not has_previous_release(), reason="the repository lacks the previous release")
+def test_cluster_that_would_drop_the_seed_refuses_the_import(tmp_path):
+    install_previous_release()
+    target = LocalCluster(1, archive=tmp_path / "archive", node_command=LAUNCHER)
+    (release_path := get_release_path(target.configs[0])).write_text(str(PREVIOUS_RELEASE_OFFSET))
+    with LocalCluster(1, archive=tmp_path / "archive", node_settings=SETTINGS) as source, target:
+        create_fleet(source)
+        move = "federation", "move", "chain", "--to", target.admin_path
+        assert "cluster finalize" in run_command(source, *move, exit_code=1)
+        release_path.write_text("0")
+        restart_nodes(target)
+        wait_for_backup(source)
+        restore = "federation", "restore", "--from-archive", "chain"
+        assert "cluster finalize" in run_command(target, *restore, exit_code=1)
+        assert not target.admin.find_phase("chain")
 
 
 def test_sketches_of_another_seed_are_not_compared():

@@ -75,6 +75,11 @@ def test_damaged_backup_replaces_nothing_and_its_restore_names_the_loss(tmp_path
         fleet.check_rows(restored, [("a", 3), ("c", 3)])
         wait_until(lambda: has_logged(restored, "backup_kept"), "the source is judged")
         assert count_backups(archive) == 2
+        if damage == "latest payload":  # Only the source can have the omitted upload.
+            suspend_federation(restored, "chain")
+            resume_federation(restored, "chain")
+            wait_until(lambda: has_logged(restored, "backup_deleted"), "its own first backup is deleted")
+            assert count_backups(archive) == 2
 
 
 @pytest.mark.parametrize("kind", ["segment", "manifest"])

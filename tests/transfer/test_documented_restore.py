@@ -27,6 +27,10 @@ def list_commands(heading, address):
     return [shlex.split(line, comments=True)[1:] for line in block.splitlines() if line.startswith("fedkin ")]
 
 
+def initialize_cluster(address, directory):
+    run_command(None, *list_commands("# Backup, restore and move", address)[0], "--directory", directory)
+
+
 @contextmanager
 def run_node(directory):
     config_path = f"{directory}/node-0/node.toml"
@@ -60,6 +64,17 @@ def wait_for_backup(admin):
     wait_until(is_current, "the backup has the upload", timeout_s=120)
 
 
+@contextmanager
+def run_documented_cluster(address, directory="fedkin-cluster"):
+    """Yield its `AdminClient` and the version of client a. Client b is revoked after the backup."""
+    initialize_cluster(address, directory)
+    with run_node(directory) as admin:
+        version = create_federation(admin, directory)
+        wait_for_backup(admin)
+        admin.revoke_client("demand", "b")
+        yield admin, version
+
+
 def run_printed_command(output, index=0):
     command = re.findall(r"run: fedkin (.*)", output)[index]
     return run_command(None, *shlex.split(command), input_text="demand\n")
@@ -80,11 +95,8 @@ def addresses(tmp_path, monkeypatch):
 
 
 def test_documented_commands_restore_a_lost_cluster(addresses, monkeypatch):
-    run_command(None, *list_commands("# Backup, restore and move", addresses[0])[0])
-    with run_node("fedkin-cluster") as admin:
-        version = create_federation(admin, "fedkin-cluster")
-        wait_for_backup(admin)
-        admin.revoke_client("demand", "b")
+    with run_documented_cluster(addresses[0]) as (_, version):
+        pass
 
     initialization, *others = list_commands("## Restore", addresses[0])
     run_command(None, *initialization)
@@ -112,11 +124,7 @@ def test_documented_file_and_the_printed_command_restore_a_cluster_without_an_ar
 
 
 def test_documented_rehearsal_leaves_the_real_cluster_as_it_was(addresses, monkeypatch):
-    run_command(None, *list_commands("# Backup, restore and move", addresses[0])[0])
-    with run_node("fedkin-cluster") as admin:
-        version = create_federation(admin, "fedkin-cluster")
-        wait_for_backup(admin)
-        admin.revoke_client("demand", "b")
+    with run_documented_cluster(addresses[0]) as (_, version):
         initialization, restore, resumption, _ = list_commands("## Restore", addresses[1])
         run_command(None, *initialization, "--load-balancer", "none")
         monkeypatch.setenv("FEDKIN_ADMIN_FILE", "new/admin.toml")
@@ -131,11 +139,8 @@ def test_documented_rehearsal_leaves_the_real_cluster_as_it_was(addresses, monke
 
 
 def test_documented_commands_move_a_federation(addresses):
-    for directory, address in zip(("old", "new"), addresses, strict=True):
-        run_command(None, *list_commands("# Backup, restore and move", address)[0], "--directory", directory)
-    with run_node("old") as admin, run_node("new"):
-        version = create_federation(admin, "old")
-        admin.revoke_client("demand", "b")
+    initialize_cluster(addresses[1], "new")
+    with run_documented_cluster(addresses[0], "old") as (admin, version), run_node("new"):
         move, listing = list_commands("## Move a federation", "")
         run_command(None, *move)
         assert re.search(r"^a ", run_command(None, *listing), re.MULTILINE)

@@ -13,8 +13,10 @@ from fedkin.server.archive.backup_lag import BackupLags
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import create_federation, get_read_status
 from tests.archive.test_continuous_backup import SETTINGS, wait_for_backup
+from tests.http.raw_client import create_body
 from tests.ledger.records import LedgerDriver
-from tests.transfer.commands import run_command
+from tests.transfer.commands import restart_nodes, run_command, suspend_federation
+from tests.transfer.test_open_limits import mark_open
 from tests.transfer.test_statements import RESUME
 
 
@@ -46,3 +48,24 @@ def test_unverified_backup_is_complete_while_a_previous_release_may_write_it(max
     lags = BackupLags(Mock(state=state, config=Mock(archive_interval_s=2.0)))
     lags.update_lags()
     assert lags.list_incomplete_names() == expected_names
+
+
+@pytest.mark.skipif(not has_previous_release(), reason="the repository lacks the previous release")
+@mark_open("at level 1 the ledger does not keep the version of an erasure through a resumption")
+def test_resumption_before_the_finalization_keeps_the_training_of_a_readmitted_client():
+    install_previous_release()
+    cluster = LocalCluster(1, node_command=LAUNCHER)
+    (release_path := get_release_path(cluster.configs[0])).write_text(str(PREVIOUS_RELEASE_OFFSET))
+    with cluster:
+        client, _ = create_federation(cluster)
+        release_path.write_text("0")
+        restart_nodes(cluster)
+        cluster.admin.erase_client("chain", "a", confirm="a")
+        client.token = cluster.admin.rotate_client("chain", "a").token
+        headers = {"Fedkin-Base-Version": client.send("GET", "/model").headers["Fedkin-Version"]}
+        suspend_federation(cluster, "chain")
+        run_command(cluster, *RESUME)
+        status = client.send("PUT", "/uploads/2", create_body(2, size=4), headers).status
+        assert status in (200, 409)
+        if status == 409:
+            pytest.fail("the training from after the erasure is refused")

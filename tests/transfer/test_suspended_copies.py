@@ -274,10 +274,60 @@ def test_refused_resumption_changes_nothing(first, name, path):
     transfer.restore_federation(first.admin, path, replaces=True)
 
 
-def test_setting_that_the_resumption_would_override_is_not_acknowledged(first, name, path):
+def test_setting_that_is_set_to_its_value_in_the_backup_outranks_the_later_one(first, name, path):
     first.admin.update_settings(name, {"share": 2.0})
     transfer.restore_federation(first.admin, path, replaces=True)
-    assert "after 'resume'" in run_command(first, "federation", "configure", name, "--share=1", exit_code=1)
+    run_command(first, "federation", "configure", name, "--share=1")
+    with pytest.raises(ConflictError, match="only this copy has the change of share"):
+        transfer.restore_federation(first.admin, path, replaces=True)
+    resume_federation(first, name)
+    assert first.admin.get_federation(name).settings.share == 1
+
+
+def test_kept_weighting_rule_does_not_get_the_parameters_of_a_later_one(first, name, path):
+    first.admin.update_settings(name, {"rule_parameters": {"isolation": 0}})
+    transfer.restore_federation(first.admin, path, replaces=True)
+    expected = first.admin.update_settings(name, {"weighting_rule": "fedamp"}).settings
+    resume_federation(first, name)
+    assert first.admin.get_federation(name).settings == expected
+
+
+def test_replacement_does_not_drop_a_rollback_of_the_suspended_copy(first, name, path):
+    transfer.restore_federation(first.admin, path, replaces=True)
+    first.admin.rollback_federation(
+        name, confirm=name, to_round=first.admin.get_restore_report(name).round_id
+    )
+    with pytest.raises(ConflictError, match="only this copy has the rollback"):
+        transfer.restore_federation(first.admin, path, replaces=True)
+    resume_federation(first, name)
+    transfer.restore_federation(first.admin, path, replaces=True)
+
+
+@pytest.mark.parametrize("command", ["rotate", "revoke", "erase"])
+def test_client_that_the_backup_lacks_can_be_changed_before_the_resumption(first, name, path, command):
+    first.admin.enroll_clients(name, ["late"], partition="north")
+    old_hash = first.admin.find_client(name, "late").token_hash
+    transfer.restore_federation(first.admin, path, replaces=True)
+    options = {"rotate": ["--output-directory", path.parent / "new"], "erase": ["--confirm", "late"]}
+    run_command(first, "client", command, name, "late", *options.get(command, []))
+    resume_federation(first, name)
+    client = first.admin.find_client(name, "late")
+    assert client.token_hash != old_hash and bool(client.token_hash) == (command == "rotate")
+    assert (client.partition, bool(client.erased_time_ms)) == ("north", command == "erase")
+
+
+def test_missing_extension_is_repeated_only_with_its_values(first, second, name, path):
+    first.admin.enroll_clients(name, ["late"], partition="north")
+    original, other = (
+        WORKLOAD.initial_parameters | {"added": np.full(2, each, np.float32)} for each in (1, 2)
+    )
+    first.admin.extend_federation(name, original)
+    suspend_federation(first, name)
+    transfer.restore_federation(second.admin, path)
+    with pytest.raises(ConflictError, match="other initial values"):
+        second.admin.extend_federation(name, other)
+    second.admin.extend_federation(name, original)
+    resume_federation(second, name)
 
 
 def test_later_client_gets_no_partition_before_the_missing_extension(first, second, name, path):

@@ -175,6 +175,7 @@ def rotate_clients(
         raise click.UsageError("give CLIENT_IDS or --list")
     generations = None
     if is_single := len(client_ids) == 1 and not click.get_current_context().params["list_file"]:
+        admin.add_missing_client(federation, client_ids[0])
         admin.get_client_status(federation, client_ids[0])  # A mistyped id must not enroll a new client.
     else:
         client_ids = list(generations := _select_valid_clients(admin, federation, client_ids))
@@ -255,6 +256,7 @@ def revoke_clients(admin: AdminClient, federation: str, client_ids: tuple[str, .
 def erase_client(admin: AdminClient, federation: str, client_id: str, confirm: str | None) -> None:
     """Revoke a client, erase its uploads from every node, and rebuild the current models that used them."""
     if confirm is None:
+        admin.add_missing_client(federation, client_id)
         admin.get_client_status(federation, client_id)
         confirm = click.prompt("The erasure is irreversible. Type the client's id to confirm")
     rebuilt_ids = admin.erase_client(federation, client_id, confirm=confirm)

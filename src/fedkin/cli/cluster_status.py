@@ -41,14 +41,14 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
     if not as_json and (usages := admin.list_usage()):
         click.echo()
         print_usage(usages, _MAX_USAGE_ROW_COUNT)
-    _report_unarchived_uploads(admin, status)
+    has_unarchived_uploads = _report_unarchived_uploads(admin, status)
     is_rolled_back = _report_rollbacks(admin, status) or bool(status.fenced_federations)
     if any(node.state != "ready" for node in status.nodes):
         raise SystemExit(3)
     if any(node.lost_upload_count for node in status.nodes):
         raise SystemExit(4)
     unfinished_names = status.importing_federations + status.paused_federations + status.pending_moves
-    if is_rolled_back or unfinished_names or status.backfilling_federations:
+    if is_rolled_back or has_unarchived_uploads or unfinished_names or status.backfilling_federations:
         raise SystemExit(5)
     if any(node.purge_state == "failing" for node in status.nodes):
         raise SystemExit(6)
@@ -61,11 +61,16 @@ def show_status(admin: AdminClient, as_json: bool) -> None:
         raise SystemExit(7)
 
 
-def _report_unarchived_uploads(admin: AdminClient, status: ClusterStatus) -> None:
-    with suppress(PermissionDeniedError):  # A viewer cannot read the plan.
-        for name in status.fenced_federations:
+def _report_unarchived_uploads(admin: AdminClient, status: ClusterStatus) -> bool:
+    has_uploads = False
+    for name in status.suspended_federations if status.archive else []:
+        with suppress(PermissionDeniedError, NotFoundError):  # A viewer cannot read the plan.
+            if not ((phase := admin.get_phase(name)).has_served and phase.archive_state == "unowned"):
+                continue
             if (plan := admin.get_take_over_plan(name, checks_owner=False)).unarchived_sequences:
                 click.echo(f"TAKEN OVER: {name}. {describe_unarchived_uploads(plan)}", err=True)
+                has_uploads = True
+    return has_uploads
 
 
 def _report_rollbacks(admin: AdminClient, status: ClusterStatus) -> bool:

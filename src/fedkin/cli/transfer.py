@@ -151,7 +151,10 @@ def end_backfill(admin: AdminClient, name: str, confirm: str | None) -> None:
 @_confirm_option
 @pass_admin_client
 def suspend_federation(admin: AdminClient, name: str, confirm: str | None) -> None:
-    """Treat this cluster's copy as restored: after a rollback, or if a move's other cluster is lost."""
+    """Treat this cluster's copy as restored: after a rollback, or if a move's other cluster is lost.
+
+    It returns once the continuous backup has all uploads, and warns if the archive fails.
+    """
     phase = admin.get_phase(name).phase
     click.echo(f"Federation {name} is {phase} here. Suspend it only if no other cluster serves it any more.")
     if (confirm or click.prompt("Type the federation's name to suspend it")) != name:
@@ -449,8 +452,8 @@ def _print_missing_changes(
         click.echo(f"Warning: {describe_later_upload(name, receipt)}.")
     elif missing.may_lack_archived_uploads:
         click.echo(
-            "This copy is older than the archive. To keep the later uploads, first back it up to a file, and "
-            f"run: fedkin federation restore --from-archive {name} --replace"
+            "This copy may be older than the archive. To keep later uploads, first back it up to a file, "
+            f"and run: fedkin federation restore --from-archive {name} --replace"
         )
     if missing.is_deleted:
         click.echo("The federation was DELETED after the backup.")

@@ -161,6 +161,7 @@ class FederationRecord(_Record, frozen=True):
     source_endpoints: list[str] = []
     sketch_seed: str = ""
     """It counts from level 2."""
+    skipped_claim_index: int | None = None
 
 
 class ExtensionRecord(_Record, frozen=True):
@@ -195,6 +196,8 @@ class SettingsRecord(_Record, frozen=True):
     expected_generation: int
     settings: FederationSettings
     history: HistoryKey | None = None
+    requested_names: list[str] = []
+    """The settings that an administrator's request has named, whether or not their values change."""
 
 
 class CredentialChange(msgspec.Struct, frozen=True, array_like=True):

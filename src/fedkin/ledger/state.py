@@ -200,7 +200,11 @@ class Lifecycle(msgspec.Struct, array_like=True):
     is_replacement: bool = False
     """Whether its import replaced a federation. No rule may read it, since release 0.5.0 drops it."""
     source_endpoints: list[str] = []
-    """See `PhaseStatus`. No rule may read it either."""
+    """See `PhaseStatus`. No rule may read it or the following fields either."""
+    skipped_claim_index: int | None = None
+    """Of the latest continuous backup, if its import was asked for a previous one."""
+    overriding_setting_names: list[str] = []
+    """The settings that were set during the present suspension, and are not archived."""
 
     @property
     def pending_rollback(self) -> RollbackJob | None:

@@ -242,6 +242,10 @@ class ArchiveStatus(Struct, frozen=True):
     """Those of `pending_federations` that may be rehearsals, and so need a `resume` first."""
     kept_backups: list[KeptBackup] = []
 
+    def list_backup_errors(self, name: str) -> list[str]:
+        lines = "\n".join(self.backup_errors.values()).splitlines()
+        return [each for each in lines if each.startswith(f"{name}: ")]
+
 
 class ClusterStatus(Struct, frozen=True):
     nodes: list[NodeStatus]

@@ -8,6 +8,8 @@ from fedkin.protocol.archive import TakeOverPlan, TakeOverRequest
 from fedkin.protocol.errors import ConflictError, UnavailableError
 from fedkin.protocol.messages import FederationSettings, Phase, Receipt
 
+_RULE_SETTING_NAMES = {"weighting_rule", "rule_parameters"}
+
 
 def describe_unknown_changes(plan: TakeOverPlan) -> str | None:
     """Return why the archive may lack a change of credentials."""
@@ -27,10 +29,14 @@ def list_changed_settings(first: FederationSettings, second: FederationSettings)
 
 
 def repeat_changed_settings(
-    current: FederationSettings, base: FederationSettings, later: FederationSettings
+    current: FederationSettings,
+    base: FederationSettings,
+    later: FederationSettings,
+    names: Iterable[str] = (),
 ) -> FederationSettings:
-    """Return `current` with the changes from `base` to `later`."""
-    return replace(current, **{name: getattr(later, name) for name in list_changed_settings(base, later)})
+    """Return `current` with the changes from `base` to `later`, and the later values of `names`."""
+    names = {*names, *list_changed_settings(base, later)}
+    return replace(current, **{name: value for name, value in asdict(later).items() if name in names})
 
 
 def merge_settings(
@@ -45,28 +51,14 @@ def merge_settings(
         history_retention_s=max(later.history_retention_s, current.history_retention_s),
     )
     kept_names = "encoding", "running_statistics", *plan.kept_setting_names
+    if current.weighting_rule != later.weighting_rule and _RULE_SETTING_NAMES.intersection(kept_names):
+        kept_names += tuple(_RULE_SETTING_NAMES)  # The parameters of one rule are invalid for another.
     kept = {name: getattr(current, name) for name in kept_names}
     if set(current.catalog_fingerprints or ()) <= set(later.catalog_fingerprints or ()):
         kept.pop(
             "catalog_fingerprints", None
         )  # The repetition of an extension has registered an earlier one.
     return replace(later, **kept)
-
-
-def check_settings_kept(
-    name: str,
-    setting_names: Iterable[str],
-    current: FederationSettings,
-    plan: TakeOverPlan,
-    local_settings: FederationSettings | None,
-) -> None:
-    """A setting that is set to its value in the backup is no change, and so does not outrank a later one."""
-    merged_names = set(list_changed_settings(current, merge_settings(current, plan, local_settings)))
-    if names := merged_names.intersection(setting_names) - {"catalog_fingerprints"}:
-        raise ConflictError(
-            f"federation {name!r} has the requested {', '.join(sorted(names))} only until its resumption "
-            "repeats a later change: repeat this one after 'resume'"
-        )
 
 
 def check_first_model_phase(name: str, phase: Phase) -> None:

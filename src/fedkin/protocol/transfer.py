@@ -12,6 +12,7 @@ from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 from msgspec import Meta, Struct
 
+from fedkin.protocol.errors import ConflictError
 from fedkin.protocol.extensions import Extension
 from fedkin.protocol.messages import ArchiveState, FederationSettings, Location, Phase, Receipt, Shape
 from fedkin.protocol.rollback_log import RollbackLog
@@ -32,6 +33,7 @@ ARCHIVE_SOURCE_MARKER = "-archive"
 """In the `source_id` of a restore from a continuous backup, between its history id and its directory."""
 
 MAX_OMISSION_LENGTH = 2000
+_SKETCH_SEED_PREFIX = "sketch-seed:"
 
 MAX_COUNTER = 2**62
 COUNTER_MARGIN = 10**6
@@ -75,6 +77,11 @@ class Branch(Struct, frozen=True, array_like=True):
     is_replacement: bool
     """Whether it began in the cluster of its backup, or in one that was created to replace another. A
     rehearsal can do so too."""
+
+    @property
+    def is_sketch_seed(self) -> bool:
+        """See `add_sketch_seed`."""
+        return self.branch_id.startswith(_SKETCH_SEED_PREFIX)
 
 
 class HandOver(Struct, frozen=True, array_like=True):
@@ -127,7 +134,33 @@ class ExportDefinition(Struct, frozen=True):
     earlier_shapes: list[Shape] = []
     source_endpoints: Annotated[list[Annotated[str, Meta(max_length=2048)]], Meta(max_length=64)] = []
     """Only a move sets them."""
-    sketch_seed: Annotated[str, Meta(max_length=64)] = ""
+
+    @property
+    def sketch_seed(self) -> str:
+        ids = (each.branch_id for each in self.branches if each.is_sketch_seed)
+        return next(ids, "").removeprefix(_SKETCH_SEED_PREFIX)
+
+    @property
+    def restore_branches(self) -> list[Branch]:
+        return [each for each in self.branches if not each.is_sketch_seed]
+
+
+def add_sketch_seed(branches: list[Branch], sketch_seed: str) -> list[Branch]:
+    """The seed is exported as a branch, since the command of release 0.5.0 would drop a further field.
+
+    A node of that release keeps such a branch, and does not use its seed.
+    """
+    seed_branches = [Branch(_SKETCH_SEED_PREFIX + sketch_seed, False)] if sketch_seed else []
+    return seed_branches + [each for each in branches if not each.is_sketch_seed]
+
+
+def check_import_level(definition: ExportDefinition, level: int) -> None:
+    """A cluster at `level` 1 would keep the profiles, and drop the seed of their sketches."""
+    if definition.sketch_seed and level < 2:
+        raise ConflictError(
+            f"federation {definition.name!r} was not imported, because it was created under release 0.5.1 or "
+            "later: first upgrade the destination's nodes, and run 'fedkin cluster finalize' there"
+        )
 
 
 class ExportCursor(Struct, frozen=True):

@@ -169,12 +169,41 @@ class AdminApi:
         return self._fetch_message(create_json_request("PUT", f"{get_path(name)}/phase", change), PhaseStatus)
 
     def suspend_federation(self, name: str) -> None:
-        """Treat the federation's state in this cluster as a restored backup, whatever its phase."""
+        """Treat the federation's state in this cluster as a restored backup, whatever its phase.
+
+        Return once its continuous backup has all uploads, since another cluster can then take it over.
+        """
         status = self.get_phase(name)
         if status.phase == "paused":
             status = self.change_phase(name, status.create_change("active"))
         if status.phase != "suspended":
             self.change_phase(name, status.create_change("suspended"))
+        if error := self._wait_for_backup(name):
+            _logger.warning(
+                "the continuous backup of federation %r may lack the last uploads (%s). Before another "
+                "cluster takes it over, repeat this command, or run 'fedkin federation backup'",
+                name,
+                error,
+            )
+
+    def _wait_for_backup(self, name: str) -> str | None:
+        """Return None once it has all earlier changes, or the error that prevents that."""
+        started_at = working_at = time.monotonic()
+        while True:
+            elapsed_s = time.monotonic() - started_at
+            if self.get_phase(name).archive_state not in ("archived", "pending"):
+                return None
+            if not (archive := self.get_cluster_status().archive):
+                return None
+            if archive.errors:
+                return next(iter(archive.errors.values()))
+            if archive.backup_lags_s.get(name, 0.0) <= elapsed_s:
+                return None
+            if not (errors := archive.list_backup_errors(name)):
+                working_at = time.monotonic()
+            elif time.monotonic() >= working_at + ARCHIVE_TIMEOUT_S:
+                return errors[0]
+            time.sleep(_POLL_INTERVAL_S)
 
     def get_take_over_plan(self, name: str, *, checks_owner: bool) -> TakeOverPlan:
         """With `checks_owner`, the node watches for some seconds whether another cluster still serves it."""
@@ -318,7 +347,7 @@ class AdminApi:
             time.sleep(_POLL_INTERVAL_S)
         if pending.archive_state == "unowned":
             if invalidates_tokens:
-                self._check_no_other_owner(name)
+                self._check_no_other_owner(name, "Only this suspended copy has the change")
             _logger.warning(
                 "only this copy of federation %r has the change, until 'resume' archives it", name
             )
@@ -405,7 +434,7 @@ class AdminApi:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _check_no_other_owner(self, name: str) -> None:
+    def _check_no_other_owner(self, name: str, effect: str) -> None:
         """A restored copy replaces an owner that has stopped. A former owner's successor may only be down."""
         status, plan = self.get_phase(name), self.get_take_over_plan(name, checks_owner=True)
         owner_id = get_cluster_id(plan.head.history_id) if plan.head else status.cluster_id
@@ -415,7 +444,7 @@ class AdminApi:
         if plan.is_owner_running or (status.has_served and may_have_successor):
             raise ConflictError(
                 f"another cluster owns federation {name!r}, and the old token is still valid there: repeat "
-                "the command with that cluster's admin file. Only this suspended copy has the change"
+                f"the command with that cluster's admin file. {effect}"
             )
 
     def _fetch_message(self, request: Request, message_type: type[T]) -> T:

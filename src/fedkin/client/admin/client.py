@@ -35,8 +35,8 @@ from fedkin.protocol.messages import (
 from fedkin.protocol.names import generate_token, hash_token
 from fedkin.protocol.replacement import PartitionUpdate
 from fedkin.protocol.schema import Schema
-from fedkin.protocol.take_over import check_settings_kept
 from fedkin.protocol.tokens import TokenInfo
+from fedkin.protocol.transfer import PhaseStatus
 
 
 class AdminClient(TokenApi, ReplacementApi):
@@ -99,9 +99,6 @@ class AdminClient(TokenApi, ReplacementApi):
             f"{get_path(name)}/settings", history_id=status.history_id, generation=status.settings_generation
         )
         federation = self._fetch_message(create_json_request("PATCH", path, message), FederationInfo)
-        if status.phase == "suspended":  # The node has checked only the archive's settings.
-            missing = self.find_missing_changes(name)
-            check_settings_kept(name, message, federation.settings, missing.plan, missing.local_settings)
         self.wait_for_changes(name, invalidates_tokens=False)
         return federation
 
@@ -112,7 +109,11 @@ class AdminClient(TokenApi, ReplacementApi):
         """
         schema, status = Schema.from_parameters(parameters), self.wait_for_import(name)
         if status.phase == "suspended":
-            SuspendedCopy(self, self.local_files, name).prepare_extension(schema.tensors)
+            SuspendedCopy(self, self.local_files, name).prepare_extension(schema, parameters)
+            # The partitions of the added clients raise it.
+            status = msgspec.structs.replace(
+                status, settings_generation=self.get_phase(name).settings_generation
+            )
         path = add_query(
             f"{get_path(name)}/parameters",
             history_id=status.history_id,
@@ -279,6 +280,13 @@ class AdminClient(TokenApi, ReplacementApi):
         """Return what a suspended federation lacks. It does not check whether another cluster serves it."""
         return SuspendedCopy(self, self.local_files, name).find_missing_changes()
 
+    def add_missing_client(self, federation: str, client_id: str) -> PhaseStatus:
+        """In a suspended federation, repeat the client's enrollment if that has followed the backup."""
+        status = self.wait_for_import(federation)
+        if status.phase == "suspended" and not self.find_client(federation, client_id):
+            SuspendedCopy(self, self.local_files, federation).add_clients({client_id})
+        return status
+
     def resume_federation(
         self,
         name: str,
@@ -340,6 +348,8 @@ class AdminClient(TokenApi, ReplacementApi):
         generations: Mapping[str, int] | None,
     ) -> None:
         status, items = self.wait_for_import(federation), list(token_hashes.items())
+        if replace and status.archive_state == "unowned":  # The token would outrank that owner's changes.
+            self._check_no_other_owner(federation, "No token was changed")
         path = add_query(f"{get_path(federation)}/credentials", history_id=status.history_id, should_wait=0)
         if generations is None:
             generations = self._read_generations(federation, list(token_hashes)) if replace else {}
@@ -353,7 +363,7 @@ class AdminClient(TokenApi, ReplacementApi):
     def _prepare_client_path(self, federation: str, client_id: str, route: str, **parameters: str) -> str:
         """Read the client's state, and return a path that names it."""
         path = f"{get_path(federation, client_id)}/{route}"
-        history_id = self.wait_for_import(federation).history_id
+        history_id = self.add_missing_client(federation, client_id).history_id
         generation = self._read_generations(federation, [client_id])[client_id]
         return add_query(path, **parameters, history_id=history_id, generation=generation, should_wait=0)
 

@@ -48,6 +48,8 @@ class LocalChanges:
     unconfirmed_ids: set[str] = field(default_factory=set)
     """The clients that only another cluster's unresumed copy has changed, which may have been a test."""
     extensions: list[Extension] = field(default_factory=list)
+    setting_times_s: dict[str, float] = field(default_factory=dict)
+    """See `SavedState`."""
 
     def add_states(self, states: Mapping[str, CredentialState]) -> None:
         for client_id, state in states.items():
@@ -110,7 +112,8 @@ class MissingChanges:
             if time_s >= self.report.time_s:
                 return local.settings
             # That history began with an older backup, whose values are no changes.
-            return repeat_changed_settings(status.settings, base, local.settings)
+            names = [key for key, each in local.setting_times_s.items() if each >= self.report.time_s]
+            return repeat_changed_settings(status.settings, base, local.settings, names)
         if is_same_import(get_source_history_id(local.source_id), status.history_id):
             return local.settings  # A move or restore of this copy has served since.
         # Otherwise only a rollback of its disks makes it older. Each import counts the generations anew.

@@ -2,10 +2,11 @@
 
 import itertools
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from fedkin.client.admin.local_files import LocalFiles
 from fedkin.client.admin.missing_changes import (
@@ -21,7 +22,8 @@ from fedkin.protocol.archive import TakeOverRequest, TakeOverResult
 from fedkin.protocol.errors import ConflictError, FedkinError, InvalidRequestError, UnavailableError
 from fedkin.protocol.extensions import summarize_extension
 from fedkin.protocol.rollback_log import MAX_LOGGED_ROLLBACK_COUNT, has_discarded_training
-from fedkin.protocol.schema import TensorSpec
+from fedkin.protocol.schema import Schema, compute_digest
+from fedkin.protocol.shapes import fill_parameters
 from fedkin.protocol.take_over import check_statements
 from fedkin.protocol.transfer import PhaseStatus
 
@@ -51,19 +53,27 @@ class SuspendedCopy:
         add_logged_changes(local, logs, branch_ids, status, clients, report.time_s)
         return compute_missing_changes(status, report, clients, plan, local)
 
-    def prepare_extension(self, tensors: Sequence[TensorSpec]) -> None:
-        """Raise unless `tensors` repeats the first missing extension, and add the clients that preceded it.
+    def prepare_extension(self, schema: Schema, parameters: Mapping[str, ArrayLike]) -> None:
+        """Raise unless `parameters` repeats the first missing extension. Add the clients that preceded it.
 
         No extension can be undone, and a client starts in the shape that was the newest at its enrollment.
         """
         missing, info = self.find_missing_changes(), self.admin.get_federation(self.name)
-        if not (missing.extensions and (summary := summarize_extension(info.tensors, tensors))):
+        if not (missing.extensions and (summary := summarize_extension(info.tensors, schema.tensors))):
             return
         if summary != (extension := missing.extensions[0]).summary:
             raise ConflictError(
                 f"federation {self.name!r} was not extended to {summary}, because its clients use the "
                 f"extension to {extension.summary}, which the backup lacks: repeat that one first. For a "
                 "catalog, pass its number of rows as --product-capacity"
+            )
+        values = fill_parameters(
+            self.admin.get_initial_parameters(self.name), schema.unpack(schema.pack(parameters))
+        )
+        if compute_digest(schema.pack(values)) != extension.initial_digest:
+            raise ConflictError(
+                f"federation {self.name!r} was not extended to {summary}, because the extension that its "
+                "clients use has other initial values: repeat it with the same file"
             )
         absent_states = self._list_absent_clients(missing)
         self._add_clients(missing, absent_states[: max(0, extension.client_count - info.client_count)])

@@ -22,6 +22,7 @@ from fedkin.protocol.file_lock import FileLock
 from fedkin.protocol.files import create_directory, write_atomically
 from fedkin.protocol.messages import FederationSettings
 from fedkin.protocol.rollback_log import RollbackLog, merge_rollbacks
+from fedkin.protocol.take_over import list_changed_settings
 from fedkin.protocol.transfer import Counter, PhaseStatus, UnixTime, get_cluster_id
 
 SUFFIX = ".federations"
@@ -64,6 +65,8 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
     sequence_sum: int = 0
     """Of the clients' highest sequences. Unlike `round_id`, it does not rise again in an idle cluster."""
     source_settings: tuple[float, FederationSettings] | None = None
+    setting_times_s: dict[str, UnixTime] = {}
+    """By name, the `time_s` of the first state that had the present value, if a request has changed it."""
 
     @classmethod
     def from_clients(
@@ -98,6 +101,16 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
         rollback_log = merge_rollbacks(self.rollback_log, other.rollback_log)
         return msgspec.structs.replace(self, credentials=changes.states, rollback_log=rollback_log)
 
+    def add_setting_times(self, previous: "SavedState") -> "SavedState":
+        """A value that differs in another history may be that of an older backup."""
+        if not (self.settings and previous.settings):
+            return self
+        names = list_changed_settings(previous.settings, self.settings)
+        times_s = {key: each for key, each in previous.setting_times_s.items() if key not in names}
+        if self.history_id == previous.history_id:
+            times_s |= dict.fromkeys(names, self.time_s)
+        return msgspec.structs.replace(self, setting_times_s=times_s)
+
     def create_changes(self, clients: list[ClientSummary]) -> LocalChanges:
         changes = LocalChanges(
             dict(self.credentials), self.time_s, self.counter_floor, self.settings, self.end == "deleted"
@@ -105,6 +118,7 @@ class SavedState(msgspec.Struct, frozen=True, tag_field="format_version", tag=1)
         changes.extension_count, changes.rollback_log = self.extension_count, self.rollback_log
         changes.settings_generation, changes.history_id = self.settings_generation, self.history_id
         changes.source_id, changes.source_settings = self.source_id, self.source_settings
+        changes.setting_times_s = self.setting_times_s
         for client in clients:
             if client.erased_sequence < self.undated_erasures.get(client.client_id, 0):
                 changes.add_states({client.client_id: CredentialState(0, 0, None, 1)})
@@ -170,7 +184,9 @@ class SavedStates:
         with self._prepare_write(path), closing(FileLock.acquire(self.directory)):
             if not (previous := _read_state(path)) and path.exists():  # Its changes may be recoverable.
                 path.rename(path.with_suffix(f".{secrets.token_hex(4)}.unreadable"))
-            write_atomically(path, msgspec.json.encode(merge(state, previous) if previous else state), 0o600)
+            if previous:
+                state = merge(state, previous).add_setting_times(previous)
+            write_atomically(path, msgspec.json.encode(state), 0o600)
 
     def save_token_revocation(self, token_id: str) -> None:
         with self._prepare_write(path := self.directory / f"{token_id}{REVOCATION_SUFFIX}"):

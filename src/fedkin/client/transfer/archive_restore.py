@@ -57,8 +57,7 @@ def restore_from_archive(
     while admin.get_phase(name).phase == "importing":
         time.sleep(_POLL_INTERVAL_S)
         archive = (cluster := admin.get_cluster_status()).archive
-        lines = "\n".join(archive.backup_errors.values() if archive else ()).splitlines()
-        errors = [line for line in lines if line.startswith(f"{name}: ")]
+        errors = archive.list_backup_errors(name) if archive else []
         # One node after the other takes the restore over.
         if len(errors) < max(1, sum(node.state == "ready" for node in cluster.nodes)):
             deadline = time.monotonic() + _ERROR_TIMEOUT_S

@@ -152,7 +152,7 @@ class BackupChecker:
             "state",
             {each.client_id: each.get_credential() for each in self._clients.values()},
             self.definition.source_id.rpartition("-")[0],
-            self.definition.branches,
+            self.definition.restore_branches,
             self.summary.counter_floor,
             self.summary.settings,
         )

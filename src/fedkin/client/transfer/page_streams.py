@@ -30,6 +30,7 @@ from fedkin.protocol.transfer import (
     PhaseChange,
     TargetPhase,
     UploadBatch,
+    check_import_level,
 )
 from fedkin.protocol.upload_batches import PageSplitter
 
@@ -122,6 +123,8 @@ class ImportStream:
         self._admin = admin
         self._name = definition.name
         self._backfill = BackfillStream(admin, definition.name, definition.source_id)
+        if definition.sketch_seed:  # A node of release 0.5.0 would not refuse it.
+            check_import_level(definition, admin.get_cluster_status().level)
         route = add_query(
             "import", replaces=replaced_history_id or None, credential_time_ms=credential_time_ms
         )

@@ -43,8 +43,7 @@ def wait_for_destination_backup(
         source_archive = source.get_cluster_status().archive if archive.errors else None
         if source_archive and source_archive.errors and source_archive.url == archive.url:
             return  # A shared archive's outage blocks no move.
-        lines = "\n".join(archive.backup_errors.values()).splitlines()
-        errors = [*archive.errors.values(), *(each for each in lines if each.startswith(f"{name}: "))]
+        errors = [*archive.errors.values(), *archive.list_backup_errors(name)]
         if not errors:
             working_at = time.monotonic()
         elif time.monotonic() - working_at > MAX_BACKUP_LAG_S:

@@ -82,6 +82,8 @@ def apply_confirmation(state: LedgerState, changes: Changes, record: ChainConfir
         return Verdict.PREDECESSOR_CHANGED
     if chain.is_intent_complete:
         chain.archived_round_id = chain.intent.round_id
+    if chain.intent.settings == federation.settings:  # Every later owner knows them.
+        federation.lifecycle.overriding_setting_names = []
     chain.intent, chain.head_nonce, chain.next_index = None, record.nonce, chain.next_index + 1
     if chain.has_later_changes:
         chains.track_change(state, federation)

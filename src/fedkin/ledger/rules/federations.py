@@ -71,6 +71,7 @@ def apply_creation(
         federation.lifecycle.is_name_reused = is_name_reused
         federation.lifecycle.is_replacement = record.is_replacement
         federation.lifecycle.source_endpoints = record.source_endpoints
+        federation.lifecycle.skipped_claim_index = record.skipped_claim_index
     federation.lifecycle.origin_id, federation.lifecycle.history_start_ms = record.origin_id, record.time_ms
     federation.lifecycle.branches = record.branches
     state.add_federation(federation)
@@ -87,6 +88,10 @@ def apply_settings(state: LedgerState, changes: Changes, record: SettingsRecord)
         return Verdict.NOT_ACTIVE
     federation.settings = record.settings
     federation.settings_generation += 1
+    if (current := federation.lifecycle).phase == "suspended":
+        current.overriding_setting_names = sorted(
+            {*current.overriding_setting_names, *record.requested_names}
+        )
     # The horizons of a running scan may be too recent for the new retention.
     state.cluster.expiry_scans.pop(federation.name, None)
     changes.federation_names.add(federation.name)

@@ -210,6 +210,7 @@ def _set_phase(state: LedgerState, changes: Changes, federation: Federation, pha
     lifecycle = federation.lifecycle
     lifecycle.phase, lifecycle.changed_position = phase, state.cluster.position
     lifecycle.generation += 1
+    lifecycle.overriding_setting_names = []
     changes.federation_names.add(federation.name)
 
 

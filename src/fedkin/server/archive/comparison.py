@@ -18,11 +18,13 @@ from fedkin.server.archive.objects import ArchiveObjects
 
 
 def list_edited_settings(federation: Federation, status: PhaseStatus) -> list[str]:
-    """Return the settings that were changed between an import and its first resumption."""
-    imported = federation.lifecycle.imported
-    if status.has_served or not (imported and imported.summary):
-        return []
-    return list_changed_settings(federation.settings, imported.summary.settings)
+    """Return the settings that were set during the suspension. Of those that release 0.5.0 has applied, only
+    a value that differs from the import's tells.
+    """
+    imported, names = federation.lifecycle.imported, set(federation.lifecycle.overriding_setting_names)
+    if imported and imported.summary and not status.has_served:
+        names.update(list_changed_settings(federation.settings, imported.summary.settings))
+    return sorted(names)
 
 
 async def compare_with_chain(
@@ -56,7 +58,8 @@ async def compare_with_chain(
     if not is_later:
         return plan
     if status.has_served:
-        plan = replace(plan, kept_setting_names=await _list_unarchived_settings(objects, federation, head))
+        names = await _list_unarchived_settings(objects, federation, head)
+        plan = replace(plan, kept_setting_names=sorted({*plan.kept_setting_names, *names}))
     return replace(plan, later_settings=head.settings)
 
 

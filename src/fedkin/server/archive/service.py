@@ -25,7 +25,7 @@ from fedkin.ledger.records import (
 )
 from fedkin.object_store import ObjectStoreError
 from fedkin.protocol.concurrency import start_calls
-from fedkin.protocol.errors import ConfigurationError, OutcomeUnknownError, UnavailableError
+from fedkin.protocol.errors import ConfigurationError, ConflictError, OutcomeUnknownError, UnavailableError
 from fedkin.protocol.messages import ArchiveState, ArchiveStatus, KeptBackup
 from fedkin.server.archive.archiver import ARCHIVE_ERRORS, Archiver
 from fedkin.server.archive.backup_lag import BackupLags
@@ -120,6 +120,15 @@ class ArchiveService:
                     f"federation {name!r} was not deleted, because this cluster has not archived it yet: "
                     f"{self.describe_errors(name) or 'the archive is slow'}"
                 )
+        federation = self._context.state.federations.get(name)
+        if self.archiver and federation and federation.lifecycle.phase == "moved":
+            try:  # The backup would be deleted at the end of the outage, before the destination has one.
+                await self.archiver.probe_archive()
+            except ARCHIVE_ERRORS as error:
+                raise ConflictError(
+                    f"federation {name!r} was not deleted, because its destination may have no backup while "
+                    f"the archive is unreachable: {filter_archive_error(str(error))}"
+                ) from error
 
     async def reset_archive(self) -> None:
         """Forget the archive. The nodes then write every federation anew to the one that they see."""

@@ -12,7 +12,7 @@ from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.admin import CredentialState
 from fedkin.protocol.messages import Receipt
-from fedkin.protocol.transfer import get_cluster_id
+from fedkin.protocol.transfer import HistoryId
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.directory import (
@@ -39,17 +39,25 @@ async def find_later_upload(
     if not manifest.last_upload:
         return None
     _, receipt = manifest.last_upload
-    if imported and federation.lifecycle.generation == 1:  # A file or a previous backup was chosen as it is.
-        is_source = find_source_backup(federation) == directory.backup_id
-        counts = [each.upload_count if each else 0 for each in (imported.summary, manifest.summary)]
-        return receipt if is_source and counts[0] < counts[1] else None
-    if get_cluster_id(manifest.history_id) == context.config.cluster_id:
+    if imported and federation.lifecycle.generation == 1:
+        if find_source_backup(federation) == directory.backup_id:
+            counts = [each.upload_count if each else 0 for each in (imported.summary, manifest.summary)]
+            return receipt if counts[0] < counts[1] else None
+        if directory.backup_id.claim_index == federation.lifecycle.skipped_claim_index:
+            return None
+    if is_own_backup(context, manifest):
         return None
     client = federation.clients.get(receipt.client_id)
     if not (client and contains_sequence(client.used_sequences, receipt.sequence)):
         return receipt
     upload = await lookups.find_upload(context.replica, federation.name, client, receipt.sequence)
     return receipt if upload and upload.get_receipt() != receipt else None
+
+
+def is_own_backup(context: NodeContext, manifest: Manifest) -> bool:
+    """A successor that has started from copies of this cluster's disks has its id too."""
+    cluster_id, restore_count, *_ = HistoryId.parse_text(manifest.history_id)
+    return cluster_id == context.config.cluster_id and restore_count <= context.state.cluster.restore_count
 
 
 async def find_later_renewals(

@@ -6,14 +6,18 @@ import time
 from msgspec.structs import replace
 
 from fedkin.ledger.records import AcceptMissingRecord
+from fedkin.ledger.rules.imports import CLIENT_DECODER
+from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Federation
 from fedkin.object_store import ObjectStore
 from fedkin.protocol.archive import MAX_BACKUP_LAG_S
 from fedkin.protocol.errors import ConflictError, NotFoundError
-from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportSummary, Omission, get_cluster_id
+from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, ExportSummary, Omission
 from fedkin.server.archive.objects import ArchiveContentError
+from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, list_backups
 from fedkin.server.backup.formats import BackupId, Manifest, get_object_number
+from fedkin.server.backup.later_changes import is_own_backup
 from fedkin.server.backup.predecessors import find_source_backup
 from fedkin.server.backup.restore_source import find_omissions
 from fedkin.server.backup.restorer import find_restored_backup
@@ -22,7 +26,7 @@ from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
 from fedkin.server.transfer.import_steps import commit_import_record
 from fedkin.server.transfer.importer import Importer
-from fedkin.server.transfer.take_over import TakeOverService
+from fedkin.server.transfer.take_over import TakeOverService, list_unarchived_sequences
 
 _MAX_CHECK_AGE_S = 30.0
 _MAX_LISTED_OMISSION_COUNT = 5
@@ -68,7 +72,9 @@ class RestoreStarter:
         is_resumed = old and old.lifecycle.generation > 1 and not replaced_history_id
         if accepts_missing and is_resumed and await self._record_accept_missing(name):
             return True
-        directory, manifest = await self._find_backup(name, origin_id, skipped_count, accepts_missing)
+        directory, manifest, skipped_index = await self._find_backup(
+            name, origin_id, skipped_count, accepts_missing
+        )
         definition, backup_id = await directory.read_definition(manifest), directory.backup_id
         source_id = definition.source_id + ARCHIVE_SOURCE_MARKER + backup_id.format_name().removeprefix(name)
         await self._node.admin.wait_until_current()
@@ -80,7 +86,7 @@ class RestoreStarter:
                     await self._record_accept_missing(name)
                 return True
             if not accepts_missing:
-                self._check_current(old, backup_id, manifest, skipped_count)
+                await self._check_current(old, directory, manifest, skipped_count)
         # Before level 2 the ledger cannot record an omission, so `resume` could not refuse it.
         if (old or state.cluster.level < 2) and not accepts_missing:
             if (omissions := await self._wait_for_check(directory, timeout_s)) is None:
@@ -90,10 +96,12 @@ class RestoreStarter:
                 raise _create_refusal(name, f"its backup is damaged or incomplete, and lacks: {texts}")
             if old := self._context.state.federations.get(name):
                 manifest = await directory.find_latest_manifest() or manifest
-                self._check_current(old, backup_id, manifest, skipped_count)
+                await self._check_current(old, directory, manifest, skipped_count)
         definition = replace(definition, name=name, source_id=source_id, base=None)
         time_ms = await self._take_over.check_replacement(name, replaced_history_id, None)
-        await Importer(self._node).start_import(definition, replaced_history_id, precondition, time_ms)
+        await Importer(self._node).start_import(
+            definition, replaced_history_id, precondition, time_ms, skipped_claim_index=skipped_index
+        )
         if accepts_missing:
             await self._record_accept_missing(name)
         return True
@@ -110,7 +118,8 @@ class RestoreStarter:
 
     async def _find_backup(
         self, name: str, origin_id: str, skipped_count: int, accepts_missing: bool
-    ) -> tuple[BackupDirectory, Manifest]:
+    ) -> tuple[BackupDirectory, Manifest, int | None]:
+        """The last result is the claim index of the latest readable backup, if that is skipped."""
         backup_ids = [
             each
             for each in await list_backups(self._store)
@@ -121,7 +130,7 @@ class RestoreStarter:
                 f"the archive has several federations {name!r}: pass --origin with one of "
                 f"{', '.join(origin_ids)}"
             )
-        backup_count = 0
+        backup_count, skipped_index = 0, None
         for backup_id in reversed(backup_ids):
             directory = BackupDirectory(self._store, backup_id, omits_unreadable=accepts_missing)
             try:
@@ -133,7 +142,9 @@ class RestoreStarter:
                     raise ConflictError(f"{error}: pass --previous to restore an earlier backup") from error
                 continue
             if manifest and (backup_count := backup_count + 1) > skipped_count:
-                return directory, manifest
+                return directory, manifest, skipped_index
+            if manifest and skipped_index is None:
+                skipped_index = backup_id.claim_index
         if backup_count:
             raise NotFoundError(
                 f"the archive {self._store.url} has {backup_count - 1} previous backups of federation "
@@ -141,15 +152,20 @@ class RestoreStarter:
             )
         raise NotFoundError(f"the archive {self._store.url} has no backup of federation {name!r}")
 
-    def _check_current(
-        self, federation: Federation, backup_id: BackupId, manifest: Manifest, skipped_count: int
+    async def _check_current(
+        self, federation: Federation, directory: BackupDirectory, manifest: Manifest, skipped_count: int
     ) -> None:
         """Raise if the deletion of `federation` would lose more than the loss of the site may."""
-        name, chain = federation.name, federation.lifecycle.chain
-        if (lag_s := self._node.archive.backup_lags.update_lags().get(name, 0.0)) > MAX_BACKUP_LAG_S:
+        name, chain, backup_id = federation.name, federation.lifecycle.chain, directory.backup_id
+        lag_s = self._node.archive.backup_lags.update_lags().get(name)
+        if lag_s and lag_s > MAX_BACKUP_LAG_S:
             raise _create_refusal(name, f"its backup lacks the last {lag_s:.0f} s")
-        if self._has_only_copy_of_uploads(federation, manifest):
-            cause = "only this copy has its last uploads: first run 'fedkin federation backup' here"
+        has_ended = lag_s is None or (chain and backup_id.claim_index > chain.first_index)
+        if has_ended and await self._has_only_copy_of_uploads(federation, directory, manifest):
+            commands = "'fedkin federation suspend' and " * (federation.lifecycle.phase == "moved")
+            cause = (
+                f"only this copy has its last uploads: first run {commands}'fedkin federation backup' here"
+            )
             raise _create_refusal(name, cause)
         if not chain:
             return
@@ -168,16 +184,18 @@ class RestoreStarter:
         if backup_id.claim_index == chain.first_index and is_behind and is_old:
             raise _create_refusal(name, f"its backup lacks the manifest {progress.manifest_name}")
 
-    def _has_only_copy_of_uploads(self, federation: Federation, manifest: Manifest) -> bool:
-        """Whether another owner has ended its continuous backup, and no file has the uploads since then."""
-        lifecycle, uploads = federation.lifecycle, federation.table.columns["upload"]
-        _, last_upload_id, _ = lifecycle.last_backup or (0, 0, 0)
-        if get_cluster_id(manifest.history_id) == self._context.config.cluster_id:
-            last_upload_id = max(last_upload_id, manifest.cursor.upload_id)  # It is ahead after a rollback.
-        is_later = (uploads["upload_id"] > last_upload_id) & (
-            uploads["received_at_s"] > lifecycle.backup_time_s
-        )
-        return lifecycle.is_fenced and bool((is_later & (uploads["federation_id"] != 0)).any())
+    async def _has_only_copy_of_uploads(
+        self, federation: Federation, directory: BackupDirectory, manifest: Manifest
+    ) -> bool:
+        """Whether it has an upload that is in neither its own backups nor that of its move's destination."""
+        # This cluster's own backup is ahead of the ledger after a rollback.
+        is_own = is_own_backup(self._context, manifest)
+        sequences = list_unarchived_sequences(federation, manifest.cursor.upload_id if is_own else 0)
+        if not (sequences and (federation.lifecycle.hand_over or federation.lifecycle.phase == "moved")):
+            return bool(sequences)
+        rows = map(CLIENT_DECODER.decode, (await read_client_rows(directory, manifest)).rows.values())
+        used = await asyncio.to_thread(lambda: {row.client_id: row.used_sequences for row in rows})
+        return not all(contains_sequence(used.get(key, ()), each) for key, each in sequences.items())
 
     def _has_same_uploads(self, federation: Federation, backup_id: BackupId, manifest: Manifest) -> bool:
         """Equal counts prove it only if `federation` has written that backup, or was restored from it."""

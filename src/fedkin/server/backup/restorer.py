@@ -7,7 +7,7 @@ import numpy as np
 import structlog
 from msgspec.structs import replace
 
-from fedkin.ledger.records import OmissionRecord
+from fedkin.ledger.records import AcceptMissingRecord, OmissionRecord
 from fedkin.ledger.rules.backfill import can_reserve_ids
 from fedkin.ledger.state import Backfill, Federation
 from fedkin.object_store import ObjectStore
@@ -18,6 +18,7 @@ from fedkin.protocol.transfer import (
     MAX_OMISSION_LENGTH,
     BackfillRows,
     BatchKind,
+    HistoryId,
     Omission,
     PageRows,
     PhaseChange,
@@ -95,11 +96,17 @@ class Restorer:
         manifest, summary, base, importer = source.manifest, source.summary, source.base, Importer(self._node)
         precondition, cursor = Precondition(lambda: False, self._history_id), manifest.cursor
         definition = replace(source.definition, name=self._name, source_id=self._source_id)
-        if (backfill := self._get_federation().lifecycle.backfill) and backfill.base != base:
-            await importer.start_import(definition, self._history_id, precondition)  # Its manifest is gone.
-            return
-        progress, has_backfill = self._get_federation().lifecycle.imported, True
+        lifecycle = self._get_federation().lifecycle
+        backfill, progress, has_backfill = lifecycle.backfill, lifecycle.imported, True
         assert progress
+        if backfill and backfill.base != base:  # Its manifest is gone.
+            status = await importer.start_import(
+                definition, self._history_id, precondition, skipped_claim_index=lifecycle.skipped_claim_index
+            )
+            if progress.accepts_missing:
+                position = HistoryId.parse_text(status.history_id).import_position
+                await commit_import_record(self._node.context, AcceptMissingRecord(self._name, position))
+            return
         if not backfill and (progress.last_source_upload_id or not can_reserve_ids(base)):
             await importer.start_import(definition, "", precondition)
             restore = WholeRestore(importer, precondition, source, progress, self._record_omissions)

@@ -8,13 +8,14 @@ from fedkin.ledger.rules.retention import get_expired_round_id
 from fedkin.ledger.state import Federation
 from fedkin.protocol.archive import BackupProgress
 from fedkin.protocol.errors import UnavailableError
-from fedkin.protocol.transfer import ExportedUpload
+from fedkin.protocol.transfer import ExportedUpload, is_same_import
 from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.directory import BackupDirectory
 from fedkin.server.backup.formats import Manifest
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.state.context import NodeContext
+from fedkin.server.state.phases import get_history_id
 
 _AGE_MARGIN = 1 / 16
 """Of the history's retention. A lineage that is this close to its expiry may be missing."""
@@ -34,7 +35,9 @@ class RowComparison:
 
     async def has_all_rows(self, manifest: Manifest, own: BackupDirectory, progress: BackupProgress) -> bool:
         imported = self.federation.lifecycle.imported
-        if imported and any(each.is_required for each in imported.omissions):
+        history_id = get_history_id(self._context.config.cluster_id, self._context.state, self.federation)
+        precedes_import = not is_same_import(manifest.history_id, history_id)
+        if imported and precedes_import and any(each.is_required for each in imported.omissions):
             return False  # Such an upload can look expired, since no client pins it any more.
         for segment in (await own.read_manifest(progress.manifest_name)).list_segments():
             if segment.payload_count and segment.name not in self._indexed_names:

@@ -25,7 +25,6 @@ from fedkin.protocol.errors import InvalidRequestError, PermissionDeniedError
 from fedkin.protocol.messages import ClusterStatus, FederationInfo, FederationSettings, FragmentReport
 from fedkin.protocol.names import validate_name
 from fedkin.protocol.schema import get_max_initial_body_bytes
-from fedkin.protocol.take_over import check_settings_kept
 from fedkin.protocol.usage import FederationUsage
 from fedkin.server.http.client_routes import CLIENT_PATH
 from fedkin.server.http.exchange import SAFETENSORS_TYPE, Request, Response, create_json_response, decode_json
@@ -167,20 +166,10 @@ class AdminRoutes:
                 raise PermissionDeniedError("share and max_storage_bytes need an owner of the whole cluster")
             return changed
 
-        if (old := await self._node.admin.read_federation(name)).lifecycle.phase == "suspended":
-            values, plan = (
-                msgspec.to_builtins(old.settings),
-                await self._take_over.get_plan(name, is_rehearsal=True),
-            )
-            unchanged_names = [key for key, value in changes.items() if values.get(key) == value]
-            check_settings_kept(name, unchanged_names, old.settings, plan, None)
         federation = await self._node.admin.update_settings(
-            name, apply_changes, _get_change_precondition(request)
+            name, apply_changes, _get_change_precondition(request), list(changes)
         )
         _logger.info("settings_updated", federation=name, settings=msgspec.to_builtins(federation.settings))
-        if federation.phase == "suspended":
-            plan = await self._take_over.get_plan(name, is_rehearsal=True)
-            check_settings_kept(name, changes, federation.settings, plan, None)
         return await self._finish_change(request, name, federation, invalidates_tokens=False)
 
     @route(

@@ -85,6 +85,7 @@ class AdminService:
         branches: Sequence[Branch] = (),
         earlier_shapes: Sequence[Shape] = (),
         source_endpoints: Sequence[str] = (),
+        skipped_claim_index: int | None = None,
     ) -> None:
         """`deletions` share the creation's entry, so that no client finds the name deleted in between."""
         context = self._context
@@ -110,6 +111,7 @@ class AdminService:
             bool(deletions and old and _is_replacement(old, source_id)),
             list(source_endpoints),
             sketch_seed,
+            skipped_claim_index,
         )
         deletions = [msgspec.structs.replace(each, creation_attempt_id=attempt_id) for each in deletions]
         *deletion_outcomes, outcome = await context.ledger.commit_all([*deletions, record])
@@ -178,6 +180,7 @@ class AdminService:
         name: str,
         change: Callable[[FederationSettings], FederationSettings],
         precondition: Precondition,
+        requested_names: Sequence[str],
     ) -> FederationInfo:
         """Apply `change` to the current settings. The ledger rejects the result if they change meanwhile."""
         federation = await self.read_changeable_federation(name, precondition)
@@ -197,7 +200,9 @@ class AdminService:
         if settings != federation.settings or precondition.generation in (None, generation):
             check_generation(f"a setting of federation {name!r}", generation, precondition.generation)
             await self.commit_record(
-                SettingsRecord(name, generation, settings, federation.lifecycle.history_key)
+                SettingsRecord(
+                    name, generation, settings, federation.lifecycle.history_key, list(requested_names)
+                )
             )
         return _describe_federation(federation)
 

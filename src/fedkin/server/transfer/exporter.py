@@ -36,6 +36,7 @@ from fedkin.protocol.transfer import (
     ExportPage,
     ExportSummary,
     PageRows,
+    add_sketch_seed,
 )
 from fedkin.server.holder.reader import UploadLostError
 from fedkin.server.node import Node
@@ -76,10 +77,9 @@ class Exporter:
             definition.initial_payload,
             federation.settings,
             origin_id,
-            federation.lifecycle.branches,
+            add_sketch_seed(federation.lifecycle.branches, definition.sketch_seed),
             base,
             definition.earlier_shapes,
-            sketch_seed=definition.sketch_seed,
         )
 
     async def read_page(self, name: str, cursor: ExportCursor) -> ExportPage:

@@ -26,6 +26,7 @@ from fedkin.protocol.transfer import (
     ImportStatus,
     PageRows,
     UploadBatch,
+    check_import_level,
     get_backup_history_id,
     is_same_import,
 )
@@ -54,6 +55,8 @@ class Importer:
         replaced_history_id: str,
         precondition: Precondition,
         credential_time_ms: int | None = None,
+        *,
+        skipped_claim_index: int | None = None,
     ) -> ImportStatus:
         """Create the federation in the phase `importing`, or return the progress of the same import.
 
@@ -64,6 +67,7 @@ class Importer:
             shapes = await asyncio.to_thread(check_export_definition, definition)
         await self._node.admin.wait_until_current()
         name, source_id, state = definition.name, definition.source_id, self._context.state
+        check_import_level(definition, state.cluster.level)
         old, deletions = state.federations.get(name), []
         precondition.check_history(self._context, old)
         if old and (self._get_history_id(old) == replaced_history_id or _is_outdated(old, definition)):
@@ -84,9 +88,10 @@ class Importer:
                 definition.sketch_seed,
                 source_id,
                 deletions,
-                definition.branches,
+                definition.restore_branches,
                 definition.earlier_shapes,
                 definition.source_endpoints,
+                skipped_claim_index,
             )
         federation = self._context.registry.get_runtime(name).federation
         if (progress := self._get_progress(name, federation.lifecycle.history_key)).source_id != source_id:

@@ -24,6 +24,7 @@ from fedkin.protocol.archive import (
 )
 from fedkin.protocol.errors import ConfigurationError, ConflictError, PermissionDeniedError, UnavailableError
 from fedkin.protocol.messages import Receipt
+from fedkin.protocol.rollback_log import list_missing_rollbacks
 from fedkin.protocol.take_over import check_statements, list_changed_settings, merge_settings
 from fedkin.protocol.transfer import ARCHIVE_SOURCE_MARKER, COUNTER_MARGIN, PhaseStatus, get_cluster_id
 from fedkin.server.archive.archiver import Archiver
@@ -124,6 +125,7 @@ class TakeOverService:
             _list_changed_clients(federation),
             list_edited_settings(federation, status),
         )
+        rollbacks = [each for each in status.rollback_log if each.history_id == status.history_id]
         if credential_time_ms is None:
             credential_time_ms = status.credential_time_ms
         elif status.archive_state == "none":  # The caller has saved those that it can.
@@ -131,7 +133,9 @@ class TakeOverService:
                 federation.clients if status.has_served else federation.lifecycle.overriding_client_ids
             )
             client_ids = [each for each in client_ids if each not in saved_ids]
-        if not (client_ids or setting_names or is_deletion):
+            if status.has_served:
+                rollbacks, setting_names = [], [] if is_deletion else setting_names
+        if not (client_ids or setting_names or rollbacks or is_deletion):
             return credential_time_ms
         plan, archived_states, *_ = await self._create_plan(federation, is_rehearsal=False)
         if plan.chain_state == "unreachable":
@@ -140,12 +144,10 @@ class TakeOverService:
             )
         if plan.is_owner_running:  # Only this copy can be meant, and it has completed no change.
             return credential_time_ms
-        client_ids = [  # An enrollment during an earlier suspension looks like one during this one.
+        client_ids = [
             each
             for each in client_ids
-            if each in federation.lifecycle.overriding_client_ids
-            or not (state := archived_states.get(each))
-            or state.merge(federation.get_credential(each)) != state
+            if not _is_change_archived(federation, each, archived_states.get(each))
         ]
         if later := plan.later_settings:  # An interrupted resumption may have repeated them.
             differing_names = list_changed_settings(federation.settings, later)
@@ -154,6 +156,8 @@ class TakeOverService:
             reason = f"only this copy has the changes of {len(client_ids):,} clients, such as {client_ids[0]}"
         elif setting_names:
             reason = f"only this copy has the change of {', '.join(setting_names)}"
+        elif list_missing_rollbacks(plan.head.rollback_log if plan.head else [], rollbacks):
+            reason = "only this copy has the rollback of its models"
         elif is_deletion and plan.head and plan.head.phase in ("active", "suspended"):
             reason = (
                 "this copy cannot record its deletion, so the continuous backup and the tokens would stay"
@@ -163,6 +167,8 @@ class TakeOverService:
         raise ConflictError(
             f"federation {name!r} was not {'deleted' if is_deletion else 'replaced'}, because {reason}. "
             f"First run 'fedkin federation resume {name}', or with --rehearsal if only this copy is meant"
+            + ". To keep the archive's later uploads, pass --rehearsal, restore, and then repeat the change"
+            * bool(plan.later_upload)
         )
 
     async def _run_steps(
@@ -296,9 +302,11 @@ class TakeOverService:
     ) -> TakeOverPlan:
         plan, progress = findings.plan, findings.progress
         context, head, archiver = self._context, plan.head, self._node.archive.archiver
-        if federation.lifecycle.is_fenced and head and self._is_other_cluster(head, progress):
-            sequences = _list_unarchived_sequences(federation)
-            plan = replace(plan, unconfirmed_erasure_ids=plan.erased_ids, unarchived_sequences=sequences)
+        if head and self._is_other_cluster(head, progress):
+            if federation.lifecycle.is_fenced:
+                plan = replace(plan, unconfirmed_erasure_ids=plan.erased_ids)
+            if federation.lifecycle.phase == "suspended" and not federation.lifecycle.hand_over:
+                plan = replace(plan, unarchived_sequences=list_unarchived_sequences(federation))
         owner = find_other_owner(context.config, context.state, federation, head, progress)
         if not owner and plan.lacks_history:  # The chain says nothing about the backup's cluster.
             owner, progress = find_other_owner(context.config, context.state, federation, None, None), None
@@ -441,11 +449,32 @@ def _list_changed_clients(federation: Federation) -> list[str]:
     return sorted({*lifecycle.overriding_client_ids, *moved_ids, *enrolled_ids})
 
 
-def _list_unarchived_sequences(federation: Federation) -> dict[str, int]:
-    """Return, by client_id, the sequence of each latest upload after the last continuous backup."""
-    _, last_upload_id, _ = federation.lifecycle.last_backup or (0, 0, 0)
-    uploads = federation.table.columns["upload"]
-    (indexes,) = ((uploads["federation_id"] != 0) & (uploads["upload_id"] > last_upload_id)).nonzero()
+def _is_change_archived(federation: Federation, client_id: str, archived: CredentialState | None) -> bool:
+    """So is an enrollment during an earlier suspension, and a revocation that the owner has repeated."""
+    if not archived:
+        return False
+    current = federation.get_credential(client_id)
+    if client_id not in federation.lifecycle.overriding_client_ids:
+        return archived.merge(current) == archived
+    current = replace(current, time_ms=archived.time_ms, generation=archived.generation)
+    return not (current.token_hash or archived.token_hash) and archived.merge(current) == archived
+
+
+def list_unarchived_sequences(federation: Federation, archived_upload_id: int = 0) -> dict[str, int]:
+    """Return, by client_id, the sequence of each latest upload that follows this copy's last backups.
+
+    Those are its continuous backup, which reaches at least `archived_upload_id`, and its last file.
+    """
+    lifecycle, uploads = federation.lifecycle, federation.table.columns["upload"]
+    is_unresumed = lifecycle.imported and lifecycle.phase != "active" and lifecycle.generation <= 1
+    if is_unresumed or lifecycle.is_rehearsal:
+        return {}
+    _, last_upload_id, _ = lifecycle.last_backup or (0, 0, 0)
+    (indexes,) = (
+        (uploads["federation_id"] != 0)
+        & (uploads["upload_id"] > max(last_upload_id, archived_upload_id))
+        & (uploads["received_at_s"] > lifecycle.backup_time_s)
+    ).nonzero()
     return {federation.clients_by_index[each].client_id: int(uploads["sequence"][each]) for each in indexes}
 
 

@@ -1,0 +1,14 @@
+# A planned switchover loses the last uploads
+
+**Found by** an independent tester (a model) who ran an operator's procedures.
+
+**Symptom.** `suspend`, a clean stop, and a restore and `resume` elsewhere all exited with 0. With a slow link to the archive, 24 of 32 uploads were missing.
+
+**Cause.** `suspend` waited only for the chain's record, by which the next owner needs no statement, and not for the manifest.
+
+**Fix.** The command and `AdminClient.suspend_federation` wait until the continuous backup has all uploads. If the archive fails they warn, and do not fail, since suspending an owner that has lost its archive is a documented step.
+That copy then [protects its uploads](replace-deletes-uploads-of-fenced-owner.md). Over plain HTTP, the caller must wait for `backup_lags_s` itself.
+
+**Cost.** The command lasts as long as that manifest takes.
+
+**Test.** `test_owner_can_be_stopped_once_its_suspension_has_returned` in `tests/transfer/test_outdated_copies.py`.
