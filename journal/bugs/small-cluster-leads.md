@@ -15,5 +15,6 @@
 | An upload that expired or was erased during its read got the message about lost disks | The node passes a read barrier and checks the retention again before it reports a loss | `test_upload_that_expires_during_its_read_gets_the_error_of_an_expired_one` |
 | At the system's limit of threads, a lookup in the history answered 500 | Its two executors start a thread each at once, and wait for that one | `test_lookups_wait_for_their_threads_at_the_limit_of_threads` |
 | A bit that turned a row of the ledger into text was not rewritten, since Python's error has no SQLite code | That error counts as damage | `test_damage_that_the_scrub_or_an_export_finds_is_repaired` |
+| A delayed record of a read from before an erasure counted as the readmitted client's first read, after which erased training without a base version is accepted | From level 2, the version must reach the erasure's floor | `test_delayed_read_of_an_erased_model_is_no_read_since_the_erasure` |
 | A holder closed its channel at a read and an upload of 64 MiB in one round, whose padding exceeded the frame's limit | The limit includes the padding | `test_frame_has_room_for_a_read_and_an_upload_of_the_largest_model` |
 | `FedkinNodeDown` did not fire for a pod without an address, which has no target | It also fires if the peers see too few ready nodes | `test_healthy_cluster_hides_no_alert_of_another` |

@@ -176,3 +176,14 @@ async def test_repeated_page_of_an_import_brings_no_erased_lineage_back(tmp_path
         await replica.write_checkpoint()
         run_maintenance(replica)
     assert [list_stored_versions(tmp_path / "ledger", each) for each in "ab"] == [[], [1, 2]]
+
+
+def test_delayed_read_of_an_erased_model_is_no_read_since_the_erasure():
+    add_syncs(driver := LedgerDriver(1), [1])
+    client = driver.federation.clients["a"]
+    record = records.ModelReadRecord("f", driver.federation.lifecycle.history_key, "a", client.version)
+    erase_client(driver, "a")
+    change_token(driver, "a", "readmitted")
+    assert driver.apply(record).verdict is Verdict.PREDECESSOR_CHANGED and client.has_unread_rollback
+    assert driver.apply(replace(record, version=client.version)).verdict is Verdict.APPLIED
+    assert not client.has_unread_rollback

@@ -148,7 +148,8 @@ def apply_model_read(state: LedgerState, changes: Changes, record: ModelReadReco
         return Verdict.UNKNOWN_TARGET
     if not lifecycle.accepts_changes(federation):
         return Verdict.NOT_ACTIVE
-    if not client.has_unread_rollback or record.version < client.min_base_version:
+    erasure_floor = client.erasure_floor_version or 0  # It is None below level 2.
+    if not client.has_unread_rollback or record.version < max(client.min_base_version, erasure_floor):
         return Verdict.PREDECESSOR_CHANGED
     client.has_unread_rollback = False
     changes.mark_client_changed(federation, client, state.cluster.position)
