@@ -1,4 +1,4 @@
-# A prepended export lost to an older one of the same days
+# A prepended export loses to an older one of the same days (open)
 
 **Found by** an independent tester (a model) of the store agent's fixes. Release 0.5.0 has the bug.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Of two blocks with the same dates, the lower one was the newer, since a correction may lower units.
 
-**Fix.** The upper one is newer if it has more units for most products of the last day, and for at least four.
+**Failed attempt.** Taking the upper block for the newer if it has more units for most products of the last day. An independent tester (a model) showed that an appended correction of a day that was booked twice then lost, so it was undone.
+Both files have the same rows. A fix needs a question, and an option that states the order of the exports.
 
-**Test.** `test_prepended_export_of_the_same_days_replaces_the_one_from_noon`.
+**Tests.** `test_appended_correction_of_the_last_day_replaces_the_export_above_it`. Expected failure: `test_prepended_export_of_the_same_days_replaces_the_one_from_noon_or_gets_a_question`.

@@ -14,7 +14,6 @@ from fedkin.forecast.sales.titles import Title
 _MIN_CONFIRMED_SHARE = 0.8
 # The lines of two tills' receipts can alternate, so a sequence of two receipts can recur by chance.
 _MIN_REPEATED_RECEIPT_COUNT = 3
-_MAX_CORRECTED_COUNT = 3
 
 
 def remove_overlaps(
@@ -179,16 +178,12 @@ def _is_newest_first(sales: pl.DataFrame, days: pl.DataFrame) -> bool:
     spans = days.group_by("block").agg(first=pl.min("date"), last=pl.max("date")).drop_nulls().sort("block")
     if sales.is_empty():
         return False
-    totals = sales.group_by("key", "block").agg(pl.sum("units").abs(), pl.first("date"))
+    totals = sales.group_by("key", "block").agg(pl.sum("units").abs())
     totals = totals.join(spans.cast({"block": totals["block"].dtype}), on="block").sort("key", "block")
     units, first, last = (pl.col(name).diff().to_physical() for name in ("units", "first", "last"))
     # Of two exports that end on the same day, the newer has more units, unless the older was corrected.
     is_descending = spans["last"][0] > spans["last"][-1]
     wins_tie = (units < 0) & ((first < 0) | is_descending)
-    # A correction lowers few products, and an earlier hour most of those of the last day.
-    is_last_day = (pl.col("key") == pl.col("key").shift()) & (pl.col("date") == pl.col("last")) & (last == 0)
-    lower_count = (is_last_day & (units < 0)).sum()
-    wins_tie |= is_last_day & (units < 0) & (lower_count > (is_last_day.sum() / 2).clip(_MAX_CORRECTED_COUNT))
     # Dates that descend through all blocks show the direction, whatever the units.
     wins_tie |= is_descending and all(spans[name].is_sorted(descending=True) for name in ("first", "last"))
     is_upper_newer = (first <= 0) & ((last < 0) | ((last == 0) & wins_tie))
