@@ -177,3 +177,9 @@ def test_price_that_changes_every_week_has_no_weekday_discount(step_ratio, day_c
     rows = [(day, 0, 1, 2 * step_ratio ** max(0, (day - day_count + 25) // 7), 0) for day in range(day_count)]
     prices = create_history(rows).fill_regular_prices(horizon=7).prices[day_count:, 0]
     assert prices == pytest.approx([rows[-1][3]] * 7)
+
+
+def test_planned_cut_lasts_from_a_weekday_that_is_only_slightly_cheaper():
+    rows = [(day, 0, 1, 2.0 if day % 7 < 3 else 2.2, 0) for day in range(28)]
+    history = create_history([*rows, (28, 0, np.nan, 1.4, 0)]).fill_regular_prices(horizon=7)
+    assert history.prices[28:35, 0] == pytest.approx([1.4] * 3 + [1.54] * 4)

@@ -23,7 +23,7 @@ PROMOTION_KIND_COUNT = 256
 MIN_PRICE_WEIGHT = 1e-9
 """A period's price is the mean over its units. A row without any has this weight."""
 _MATURE_DAYS = 364
-_MAX_SURCHARGE_RATIO = 1.3
+_MAX_SURCHARGE_RATIO, _MAX_DISCOUNT_RATIO = 1.3, 0.86
 _MISSING_MIN_DAYS = 14
 _MISSING_MIN_EXPECTED_SALE_COUNT = 8
 _MIN_CONTRADICTING_SALE_COUNT, _MIN_CONTRADICTING_DAYS = 7, 42
@@ -257,7 +257,7 @@ class SalesHistory:
             # A plan changes the regular price as far as no ratio of its weekday explains it.
             candidates = known_prices[period] / weekday_ratios
             # On the weekday of a recurring discount, a lower price is a deeper discount.
-            ceilings = np.where(weekday_ratios[0] < 0.99, np.nan, candidates.max(axis=0))
+            ceilings = np.where(weekday_ratios[0] < _MAX_DISCOUNT_RATIO, np.nan, candidates.max(axis=0))
             regular_prices = np.fmin(np.fmax(regular_prices, candidates.min(axis=0)), ceilings)
             is_unplanned = np.isnan(prices[period]) & (promotions[period] == 0)
             expected_prices = np.fmin(regular_prices * weekday_ratios[0], max_prices)
