@@ -26,7 +26,7 @@ Each figure is the geometric mean of the others' RMSE over that alone, in 100 fl
 The 420 generated fleets from number 6000 have 0.9997 times their earlier error, and none is over 2% worse. The 11 held-out fleets keep their documented errors within 0.001.
 
 **Cost.** Noisy alike clients that differ from the precise group about as much as from each other lose each other, as with 0.5.0. So do up to seven beside three clients with the same rows, where 0.5.0 lost up to three.
-Both send the uploads of distinct clients beside a precise group. Against 0.5.0, 6 of the 200 fleets with noisy clients are over 5% worse, by up to 32%, and 63 are better.
+Both send the uploads of distinct clients beside a precise group, so `isolation=0` turns the comparison off (`test_switches.py`). Against 0.5.0, 6 of the 200 fleets with noisy clients are over 5% worse, by up to 32%, and 63 are better.
 
 ## Failed attempts
 

@@ -12,6 +12,7 @@ from fedkin.protocol.errors import InvalidRequestError
 from fedkin.protocol.messages import FederationSettings
 from tests.attention.classification import Optimizer
 from tests.attention.fleet import AttentionDriver, compute_upload_profile
+from tests.attention.member_fleet import Member, MemberFleet
 from tests.attention.regression import ChangingTask, RegressionTask, draw_coefficients
 from tests.attention.test_consensus import create_alike_task
 from tests.attention.test_kinship import compute_error_ratios
@@ -72,3 +73,12 @@ def test_trained_models_survive_if_all_clients_upload_before_any_syncs():
             driver.attention.set_profile(client, profile, client + 1)
             models.append(weights @ uploads[[client, *neighbors]])
         assert (np.linalg.norm(models - optima, axis=1) < np.linalg.norm(noise, axis=1)).all()
+
+
+@pytest.mark.parametrize("switch_name", ["isolation", "grouping"])
+def test_alike_clients_pool_beside_three_with_the_same_rows_without_either_switch(switch_name):
+    """The defaults take those three for a precise group, and the others for distinct clients."""
+    for seed in range(4):
+        fleet = MemberFleet([Member(0, 200)] * 9, seed, 100, 1, 0.1, rule_parameters={switch_name: 0})
+        fleet.copy_rows(0, [1, 2])
+        assert fleet.sum_peer_weights(fleet.run_passes(50))[-10:, 3:].mean() > 0.6

@@ -132,6 +132,8 @@ def _measure_precise_noise(
     distant or idle. Without the blends, it has the same distance as they have. The precise members of a
     noisy client's own group have half of that, and another group has more.
     """
+    if not (constants.isolation and constants.grouping):  # The operator states that the peers are alike.
+        return 0.0
     clients, distances, _ = candidates
     max_noise = find_positive_median(peer_noises) / constants.min_precision_ratio
     precise = np.flatnonzero((noises > 0) & (noises < max_noise))
