@@ -11,6 +11,8 @@ cluster then said "revoked: none", although the revocation was saved beside its 
 lets the operator repeat that or pass `--trust-credentials`. Repeating the changes itself was rejected: a trial copy leaves the
 same file, and an erasure cannot be undone. The resumption raises the chain's floor, so the question is asked once.
 
+An independent tester (a model) of that fix found that it skipped a copy that had been deleted, as if only tests were. That exception is removed.
+
 **Cost and limits.** `resume` lists the clients once more. The floors come from the clusters' clocks, and a chain that has
 recorded a suspension after the other cluster's resumption hides that copy.
 

@@ -10,8 +10,8 @@ from tests.archive.clusters import create_federation, get_read_status, restore_b
 from tests.transfer.commands import resume_federation, run_command
 
 
-@pytest.mark.parametrize("was_test", [False, True])
-def test_failback_names_the_saved_changes_of_a_cluster_without_an_archive(tmp_path, was_test):
+@pytest.mark.parametrize(("was_test", "is_deleted"), [(False, False), (True, False), (False, True)])
+def test_failback_names_the_saved_changes_of_a_cluster_without_an_archive(tmp_path, was_test, is_deleted):
     commands = [
         ("client", "revoke", "chain", "a"),
         ("client", "rotate", "chain", "b", "--output-directory", tmp_path / "credentials"),
@@ -25,7 +25,7 @@ def test_failback_names_the_saved_changes_of_a_cluster_without_an_archive(tmp_pa
         with restore_backup(tmp_path / "backup", None) as second:
             resume_federation(second, "chain", "--trust-credentials")
             admin_path = shutil.copy(second.admin_path, first.admin_path.with_name("second.toml"))
-            for command in commands:
+            for command in commands + [("federation", "delete", "chain", "--confirm", "chain")] * is_deleted:
                 run_command(None, *command, "--admin-file", admin_path)
         assert "erased a b c: repeat" in resume_federation(first, "chain", exit_code=1)
         for command in commands * (not was_test):

@@ -3,6 +3,8 @@
 import tomllib
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.ledger import audit_log
@@ -98,3 +100,13 @@ def test_renewals_do_not_block_a_deletion_without_an_archive(tmp_path, monkeypat
         with suppress(ConflictError):
             cluster.admin.delete_federation("chain", confirm="chain")
         check_behavior(cluster.admin.find_phase("chain") is None, "a client has prevented the deletion")
+
+
+@mark_known_issue("the audit entry does not say that the token was unchanged")
+def test_registration_of_an_unchanged_token_hides_no_issued_client(tmp_path):
+    with LocalCluster(1) as cluster:
+        client = rotate_as_operator(cluster, tmp_path / "operator.toml")
+        credentials = replace(cluster.admin.generate_credentials("chain", "a"), token=client.token)
+        cluster.admin.register_credentials("chain", [credentials], replace=True)
+        run_command(cluster, "token", "revoke", "helpdesk", "--revoke-clients")
+        check_behavior(client.send("GET", "/model").status == 401, "the issued token is still valid")

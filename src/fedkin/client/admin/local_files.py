@@ -231,10 +231,10 @@ class LocalFiles:
     def load_later_changes(
         self, name: str, status: PhaseStatus, clients: list[ClientSummary], counter_floor: int
     ) -> LocalChanges:
-        """Return the credentials of the copies that were resumed above `counter_floor`, and not deleted."""
+        """Return the credentials of the copies that were resumed above `counter_floor`, even if deleted."""
         changes = LocalChanges()
         for _, state in self._find_states(name, status, clients):
-            if state.counter_floor > counter_floor and not state.is_partial and state.end != "deleted":
+            if state.counter_floor > counter_floor and not state.is_partial:
                 changes.add_states(state.credentials)
         return changes
 
