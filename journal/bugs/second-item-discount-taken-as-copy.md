@@ -11,3 +11,5 @@
 **Cost.** A second payment under an unknown header is not noticed if only receipts of one product have it.
 
 **Tests.** `test_second_item_with_a_discount_is_no_copy`, `test_whole_receipts_under_a_second_value_of_any_column_get_a_question`.
+
+A second tester (a model) found the same under `Bartender` and `To pay`. A word that ends in "tender", and a column of decimal amounts, name no payment (`test_second_item_under_a_header_that_resembles_a_payment_is_no_copy`).

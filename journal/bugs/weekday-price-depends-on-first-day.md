@@ -21,3 +21,4 @@ A price that changed in three weeks running also passed for weekday ratios.
 **Tests.** `test_weekday_prices_recur_whatever_the_length_of_the_history`, `test_price_that_changes_every_week_has_no_weekday_discount`, `test_known_price_keeps_a_recurring_discount_on_its_weekday`.
 
 **Regression,** found by an independent tester (a model) of this fix. A planned cut of 30% lasted one day if its weekday was 9% cheaper than most. Only a discount of about 15% or more can now be deepened (`test_planned_cut_lasts_from_a_weekday_that_is_only_slightly_cheaper`).
+Prices that vary by 3% at random had triggered it too.

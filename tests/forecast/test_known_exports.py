@@ -446,3 +446,9 @@ def test_appended_correction_of_the_last_day_replaces_the_export_above_it(tmp_pa
 def test_prepended_export_of_the_same_days_replaces_the_one_from_noon_or_gets_a_question(tmp_path):
     evening_total, _ = write_exports_of_equal_days(path := tmp_path / "sales.csv")
     check_total(path, evening_total, "--overlap replace")
+
+
+@pytest.mark.parametrize(("header", "values"), [("To pay", ("2.00", "1.00")), ("Bartender", ("Ann", "Bob"))])
+def test_second_item_under_a_header_that_resembles_a_payment_is_no_copy(tmp_path, header, values):
+    total = write_receipts(path := tmp_path / "sales.csv", header, values, 1)
+    assert read_total(path, f"--copies lines=drop --count-unknown '{header}'") == total

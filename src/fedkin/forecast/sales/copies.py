@@ -15,7 +15,7 @@ from fedkin.forecast.sales.text_columns import match_pattern
 # With fewer different units and fewer different sales, every line of a day can occur twice by chance.
 MIN_DISTINCT_UNITS_COUNT, _MIN_DISTINCT_SALE_COUNT = 4, 20
 _MAX_TILL_COUNT = 10
-_PAYMENT_PATTERN = re.compile(r"pay|tender|zahl|paiement|pago|pagam|betaa?l", re.IGNORECASE)
+_PAYMENT_PATTERN = re.compile(r"pay|(?<![a-z])tender|zahl|paiement|pago|pagam|betaa?l", re.IGNORECASE)
 # Single sales can repeat fewer products of a day by chance, and leave fewer days without any repetition.
 _MIN_REPEATED_PRODUCT_COUNT, _MIN_PLAIN_DAY_SHARE = 5, 1 / 3
 _DAILY_TOTALS_DAY_SHARE = 2 / 3
@@ -205,7 +205,8 @@ def _find_joined_lines(lines: pl.DataFrame, header: str) -> pl.DataFrame:
     is_repeated = pl.col("key").is_in(lines.filter(~is_later)["key"].implode())
     later = lines.filter(is_later)
     joined = later.filter(is_repeated.all().over("receipt"))
-    if not _PAYMENT_PATTERN.search(header):
+    is_amount = lines["value"].cast(pl.String).str.contains(r"\d[.,]\d").any()
+    if is_amount or not _PAYMENT_PATTERN.search(header):
         joined = joined.filter(pl.col("key").n_unique().over("receipt") == pl.col("line_count"))
         counts = [each.filter(pl.col("line_count") > 1)["receipt"].n_unique() for each in (joined, later)]
         return joined if counts[0] > _MIN_JOINED_RECEIPT_SHARE * counts[1] else lines.clear()
