@@ -16,3 +16,6 @@
 
 **A bug in this fix.** An independent tester (a model) who read this fix kept two backups, and both lines printed the command for the newer one. Each now has as many `--previous` as its rank.
 `test_status_gives_each_kept_backup_its_own_command` shows it.
+
+**Kept without a reason.** After a restore with a required omission, each later `resume` kept the cluster's own previous backup too, as an independent tester (a model) read. Only a backup from before the import can have the omitted upload,
+so later ones are compared as usual. The case `latest payload` of `test_damaged_backup_replaces_nothing_and_its_restore_names_the_loss` shows it.

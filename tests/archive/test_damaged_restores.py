@@ -273,11 +273,12 @@ def test_restart_does_not_reset_the_lag_of_a_backup_without_a_manifest(tmp_path,
         if cause != "creation":
             Fleet.create(cluster)
             wait_for_backup(cluster)
+        if cause == "resume":  # It would wait for the failing backup.
+            suspend_federation(cluster, "chain")
         set_faults(archive, kind="error", method="write_stream", suffix="", count=10**9)
         if cause == "creation":
             Fleet.create(cluster)
         elif cause == "resume":
-            suspend_federation(cluster, "chain")
             resume_federation(cluster, "chain")
         else:
             flip_bit(list_objects(archive, "definition")[0])

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedkin import ExpiredError
+from fedkin import ExpiredError, save_parameters
 from fedkin.client.transfer.backup import back_up_federation
 from fedkin.protocol.archive import TakeOverRequest
 from fedkin.protocol.errors import ConflictError
@@ -89,7 +89,12 @@ def test_lost_extension_is_repeated_only_with_its_tensors_and_values(
         assert "extended to: rows [6, 2]" in run_command(cluster, "federation", "restore", str(path))
         with pytest.raises(ConflictError, match=r"extension to rows \[6, 2\]"):
             admin.extend_federation(name, {"rows": np.zeros((7, 2), np.float32)})
-        admin.extend_federation(name, {"rows": np.ones((6, 2), np.float32)})
+        with pytest.raises(ConflictError, match="other initial values"):
+            admin.extend_federation(name, other := {"rows": np.ones((6, 2), np.float32)})
+        save_parameters(other, other_path := tmp_path / "other.safetensors")
+        run_command(
+            cluster, "federation", "extend", name, "--parameters", str(other_path), "--accept-missing"
+        )
         options = {"confirm": name, "undelete": True, "trust_credentials": True, "keep_training": True}
         with pytest.raises(ConflictError, match="lacks 1 extensions"):
             admin.resume_federation(name, **options)

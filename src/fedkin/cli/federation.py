@@ -126,14 +126,17 @@ def configure_federation(admin: AdminClient, settings: dict[str, Any], name: str
     required=True,
     help="The whole larger model, as safetensors. It gives the initial values of what is added.",
 )
+@click.option(
+    "--accept-missing", is_flag=True, help="After a restore, repeat a missing extension with other values."
+)
 @pass_admin_client
-def extend_federation(admin: AdminClient, name: str, parameters_file: Path) -> None:
+def extend_federation(admin: AdminClient, name: str, parameters_file: Path, accept_missing: bool) -> None:
     """Add tensors, or rows along their first axis. It cannot be undone, and repeating it changes nothing.
 
     Tokens, versions and neighbors stay, and clients of earlier shapes keep syncing.
     """
     parameters, old = _read_parameters(parameters_file), admin.get_federation(name)
-    federation = admin.extend_federation(name, parameters)
+    federation = admin.extend_federation(name, parameters, accept_missing=accept_missing)
     old_shapes = {tensor.name: list(tensor.shape) for tensor in old.tensors}
     if changed := [tensor for tensor in federation.tensors if tensor not in old.tensors]:
         rows = ([repr(each.name)[1:-1], old_shapes.get(each.name, "-"), list(each.shape)] for each in changed)

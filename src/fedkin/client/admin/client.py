@@ -102,14 +102,17 @@ class AdminClient(TokenApi, ReplacementApi):
         self.wait_for_changes(name, invalidates_tokens=False)
         return federation
 
-    def extend_federation(self, name: str, parameters: Mapping[str, ArrayLike]) -> FederationInfo:
+    def extend_federation(
+        self, name: str, parameters: Mapping[str, ArrayLike], *, accept_missing: bool = False
+    ) -> FederationInfo:
         """Add tensors, and rows along their first axis. `parameters` is the whole larger model.
 
         It gives the initial values of what is added. If the federation has that shape, nothing changes.
+        After a restore, `accept_missing` repeats a missing extension with other values than it had.
         """
         schema, status = Schema.from_parameters(parameters), self.wait_for_import(name)
         if status.phase == "suspended":
-            SuspendedCopy(self, self.local_files, name).prepare_extension(schema, parameters)
+            SuspendedCopy(self, self.local_files, name).prepare_extension(schema, parameters, accept_missing)
             # The partitions of the added clients raise it.
             status = msgspec.structs.replace(
                 status, settings_generation=self.get_phase(name).settings_generation

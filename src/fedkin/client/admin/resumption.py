@@ -53,7 +53,9 @@ class SuspendedCopy:
         add_logged_changes(local, logs, branch_ids, status, clients, report.time_s)
         return compute_missing_changes(status, report, clients, plan, local)
 
-    def prepare_extension(self, schema: Schema, parameters: Mapping[str, ArrayLike]) -> None:
+    def prepare_extension(
+        self, schema: Schema, parameters: Mapping[str, ArrayLike], accepts_missing: bool
+    ) -> None:
         """Raise unless `parameters` repeats the first missing extension. Add the clients that preceded it.
 
         No extension can be undone, and a client starts in the shape that was the newest at its enrollment.
@@ -70,10 +72,11 @@ class SuspendedCopy:
         values = fill_parameters(
             self.admin.get_initial_parameters(self.name), schema.unpack(schema.pack(parameters))
         )
-        if compute_digest(schema.pack(values)) != extension.initial_digest:
+        if not accepts_missing and compute_digest(schema.pack(values)) != extension.initial_digest:
             raise ConflictError(
                 f"federation {self.name!r} was not extended to {summary}, because the extension that its "
-                "clients use has other initial values: repeat it with the same file"
+                "clients use has other initial values: repeat it with the same file. If that is lost, pass "
+                "--accept-missing here and to 'resume'"
             )
         absent_states = self._list_absent_clients(missing)
         self._add_clients(missing, absent_states[: max(0, extension.client_count - info.client_count)])
