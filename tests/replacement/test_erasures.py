@@ -182,3 +182,22 @@ def test_readmission_waits_for_the_completion_of_an_erasure(tmp_path):
         finalize_cluster(cluster, marker)
         cluster.admin.rotate_client("chain", "new")
         assert_erased(cluster, "chain")
+
+
+def test_finalization_spares_a_copy_that_a_slow_clock_has_dated_before_the_erasure(tmp_path):
+    script = LEVEL_1_NODE_SCRIPT.replace(
+        "main()",
+        """from fedkin.server.replacement import first_models
+first_models.assign_time_ms = lambda original=first_models.assign_time_ms: original() - 300_000
+main()""",
+    )
+    node_command = [sys.executable, "-c", script, str(marker := tmp_path / "upgraded")]
+    with LocalCluster(1, node_command=node_command) as cluster:
+        fleet = Fleet(cluster, "chain", 2)
+        fleet.run_rounds(1)
+        cluster.admin.erase_client("chain", "store-1", confirm="store-1")
+        cluster.admin.rotate_client("chain", "store-1")
+        cluster.admin.set_first_model("chain", "store-1", like="store-0")
+        finalize_cluster(cluster, marker)
+        version = cluster.admin.get_client_status("chain", "store-1").version
+        assert cluster.admin.get_lineage("chain", "store-1", version).digest == fleet.models[0].digest

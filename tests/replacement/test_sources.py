@@ -4,6 +4,7 @@ import pytest
 
 from fedkin import Client, ExpiredError
 from fedkin.testing.node_process import wait_until
+from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.replacement.fleet import Fleet, list_contents
 from tests.transfer.commands import run_command
 
@@ -58,3 +59,27 @@ def test_rollback_to_before_the_first_upload_makes_no_expired_version_the_initia
     (model,) = fleet.read_models()
     assert (model.replacement.source_version, list(model.lineage)) == (0, [])
     assert is_lineage_expired(cluster, name, 1) and is_lineage_expired(cluster, name, 2)
+
+
+def test_late_first_sequence_does_not_hide_an_expired_model(cluster, name):
+    cluster.create_federation(name, create_parameters(size=4))
+    client = RawClient.enroll(cluster, name, "store-0")
+
+    def sync_sequences(*sequences):
+        for sequence in sequences:
+            assert client.send("PUT", f"/uploads/{sequence}?return=model", create_body(1, 4)).status == 200
+
+    sync_sequences(2)
+    round_id = cluster.admin.get_phase(name).round_id
+    sync_sequences(1, 3, 4)
+    cluster.admin.update_settings(name, {"history_retention_s": 0})
+    wait_until(lambda: is_lineage_expired(cluster, name, 2), "the lineage expires", 90)
+    cluster.admin.update_settings(name, {"history_retention_s": 3600})
+    sync_sequences(5)
+    assert cluster.admin.plan_rollback(name, to_round=round_id).expired_ids == ["store-0"]
+
+    cluster.admin.rollback_federation(name, confirm=name, to_round=round_id, allow_expired=True)
+    version = cluster.admin.get_client_status(name, "store-0").version
+    replacement = cluster.admin.get_lineage(name, "store-0", version).replacement
+    assert (replacement.source_version, replacement.is_initial, replacement.is_exact) == (0, True, False)
+    assert cluster.admin.plan_rollback(name, to_round=round_id).client_count == 0

@@ -178,10 +178,11 @@ class ModelCopier:
                 for upload in plan.inputs:
                     self._failure_times_s.setdefault(upload.upload_id, time.monotonic())
                 raise
+        source_version = 0 if source.is_expired else source.version
         return CopiedModel(
             client.index,
             plan.expected_version,
-            ModelOrigin(kind, source.client.index, source.version, plan.is_exact) if kind else None,
+            ModelOrigin(kind, source.client.index, source_version, plan.is_exact) if kind else None,
             digest,
             [
                 (each.upload_id, index, _clamp_sequence(each))

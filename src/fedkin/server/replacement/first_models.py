@@ -65,7 +65,9 @@ class FirstModels:
             if plan.is_exact and not client.has_erased_input:
                 return False
         copy = await ModelCopier(runtime, self._coordinator).create_copy(plan, kind)
-        record = CopiedModelsRecord(federation.name, history, [copy], assign_time_ms())
+        # `is_erasure_incomplete` needs a later time than that of an erasure at level 1, whatever the clocks.
+        min_time_ms = client.erased_time_ms + 1 if kind and client.erasure_floor_version is None else 0
+        record = CopiedModelsRecord(federation.name, history, [copy], max(assign_time_ms(), min_time_ms))
         return (await self._context.ledger.commit(record)).verdict is Verdict.APPLIED
 
     async def _is_discarded(self, runtime: FederationRuntime, upload: Upload) -> bool:

@@ -275,8 +275,11 @@ def _is_current_rollback(copy: CopyPlan) -> bool:
         (has_same_inputs or source.is_expired)
         and not lacks_profile
         and any(
-            (last.kind, last.source_version, last.version, last.sequence)
-            == ("rollback", source.version, client.version, client.highest_sequence)
+            (last.kind, last.version, last.sequence) == ("rollback", client.version, client.highest_sequence)
+            and (
+                last.source_version == source.version
+                or (source.is_expired and last.is_initial and not (last.source_version or last.is_exact))
+            )
             for last in client.replacements[-1:]
         )
     )

@@ -10,7 +10,6 @@ from fedkin.ledger.history.queries import ROWS_PER_PAGE, History
 from fedkin.ledger.history.rows import MAX_KEY, create_models
 from fedkin.ledger.replacement_types import RollbackPoint
 from fedkin.ledger.rules.replacement import MAX_REPLACEMENT_COUNT
-from fedkin.ledger.sequences import contains_sequence
 from fedkin.ledger.state import Client, Federation, Model, Upload
 
 _FIRST_SCAN_POSITION_COUNT = 64
@@ -28,6 +27,7 @@ class Source(NamedTuple):
     is_inexact: bool = False
     """Whether a read at the point may have returned another model."""
     is_expired: bool = False
+    """Whether the lineage at the point has expired. `version` is then only an upper bound."""
     upload: Upload | None = None
     """The client's latest upload at the point, if no version had it yet."""
 
@@ -146,13 +146,17 @@ def _precedes_next_upload(
     copies = [each for each in client.replacements if each.version <= version][-1:]
     if any(not each.is_initial for each in copies):
         return False
-    sequence = max([client.erased_sequence, *(each.sequence for each in copies)]) + 1
-    if sequence > client.highest_sequence:
-        return True
-    if not contains_sequence(client.used_sequences, sequence):
-        sequence = min((each for each in client.used_sequences if each > sequence), default=sequence)
-    upload = history.find_upload(name, client.client_id, sequence)
-    return bool(upload and upload.upload_id > point.upload_id)
+    floor = max([client.erased_sequence, *(each.sequence for each in copies)])
+    # Sequences can be applied in any order, so each one above `floor` needs a receipt from after the point.
+    boundaries = [max(each, floor + 1) for each in client.used_sequences]
+    count, sequence = sum(boundaries[1::2]) - sum(boundaries[::2]), client.highest_sequence
+    while count and (
+        uploads := history.list_client_uploads(name, client.client_id, sequence, min(count, ROWS_PER_PAGE))
+    ):
+        if any(each.upload_id <= point.upload_id or each.sequence <= floor for each in uploads):
+            return False
+        count, sequence = count - len(uploads), uploads[-1].sequence - 1
+    return not count
 
 
 def _skip_later_rebuilds(
