@@ -10,4 +10,7 @@
 
 **Cost.** Without a quorum, `fit` raises `UnavailableError` before it trains, instead of `UploadRefusedError` afterwards. The repetition of a complete keyed call needs a quorum too.
 
-**Test.** `test_fit_does_not_train_from_a_stale_model_that_lacks_an_upload`.
+**The adapters.** The same tester read that `TorchAdapter(...)` and `JaxAdapter.get_parameters()` load such a model, and the latter does not even show `is_stale`. They now accept a stale model only if it has the directory's
+pending and acknowledged uploads, so a program can still start and predict without a quorum after a complete sync. Otherwise they wait, and raise `UnavailableError`. The check precedes the change of `base_version`.
+
+**Tests.** `test_fit_does_not_train_from_a_stale_model_that_lacks_an_upload`, `test_adapter_accepts_a_stale_model_only_with_the_last_upload`.

@@ -100,10 +100,11 @@ class AsyncClient:
     ) -> tuple[Model, T]:
         """`get_model` for adapters. No upload of another process comes between the model and its files.
 
-        Without `is_returned`, the program does not get the model, so `base_version` stays.
+        Without `is_returned`, the program does not get the model, so `base_version` stays. A stale
+        model has every upload of this directory, since training from any other would supersede one.
         """
         async with self._lock_directory():
-            model = await self._read_model(is_returned)
+            model = await self._read_model(is_returned, needs_uploads=True)
             return model, await self.directory.run_write(lambda: read_files(model))
 
     async def set_returned_version(self, version: int) -> None:
@@ -278,19 +279,22 @@ class AsyncClient:
             self.directory.set_delivered(receipt)
         return model
 
-    async def _read_model(self, is_returned: bool = True) -> Model:
+    async def _read_model(self, is_returned: bool = True, needs_uploads: bool = False) -> Model:
         """Only a returned model may be stale. `fit` trains from the others, which must have every upload."""
         if self.directory.state.pending_digest is not None or not self._reader.is_reconciled:
             try:
                 await self._reader.reconcile_state(min(QUORUM_PROBE_TIMEOUT_S, self.transport.timeout_s))
             except UnavailableError:
                 # A stale read needs no quorum. Any other answer shows that there is one after all.
-                if is_returned and (received := await self._reader.fetch_model()).model.is_stale:
+                received = await self._reader.fetch_model(True, needs_uploads) if is_returned else None
+                if received and received.model.is_stale:
                     model = await self._reader.save_model(received, is_returned)
                     return await self._own_rows.restore_rows(model)
                 await self._reader.reconcile_state()
             await self._uploader.complete_pending_upload()
-        model = await self._reader.read_model(is_returned, allows_stale=is_returned)
+        model = await self._reader.read_model(
+            is_returned, allows_stale=is_returned, needs_uploads=needs_uploads
+        )
         return await self._own_rows.restore_rows(model)
 
     def _get_lock_timeout_s(self) -> float:

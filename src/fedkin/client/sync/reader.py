@@ -113,8 +113,10 @@ class ClusterReader:
             timeout_s=timeout_s,
         )
 
-    async def read_model(self, is_returned: bool = True, allows_stale: bool = True) -> Model:
-        received, floor = await self.fetch_model(allows_stale), self.directory.state.version
+    async def read_model(
+        self, is_returned: bool = True, allows_stale: bool = True, needs_uploads: bool = False
+    ) -> Model:
+        received, floor = await self.fetch_model(allows_stale, needs_uploads), self.directory.state.version
         model = received.model
         # After a restore or an erasure, only the status tells which versions are replaced.
         min_jump = _MIN_RESTORE_JUMP if model.lineage or model.replacement else 0
@@ -137,7 +139,10 @@ class ClusterReader:
         request = Request("GET", path := f"{self.path}/models/{version:d}", range_path=path)
         return await self.shapes.request_model(request, parse_response)
 
-    async def fetch_model(self, allows_stale: bool = True) -> ReceivedModel:
+    async def fetch_model(self, allows_stale: bool = True, needs_uploads: bool = False) -> ReceivedModel:
+        """With `needs_uploads`, a stale model must have the pending and the acknowledged uploads."""
+        pending = self.directory.state.get_pending_upload()
+        sequence = max(self.directory.state.acknowledged_sequence, pending.sequence if pending else 0)
         # The floor of a restored directory may be below a version that the caller has received.
         floor = self.directory.state.version if allows_stale and self.directory.is_confirmed else None
         query = "" if floor is None else f"?min_version={floor}"
@@ -151,8 +156,14 @@ class ClusterReader:
             if cached and response.status == 304:
                 is_stale = response.headers.get("Fedkin-Stale") == "true"
                 model = dataclasses.replace(cached[0], is_stale=is_stale, receipt=None)
-                return ReceivedModel(model, cached[1], None)
-            return ReceivedModel(*parse_current_model(self.directory, response.body), response.body)
+                received = ReceivedModel(model, cached[1], None)
+            else:
+                received = ReceivedModel(*parse_current_model(self.directory, response.body), response.body)
+            if needs_uploads and received.model.is_stale and received.model.get_upload_sequence() < sequence:
+                raise UnavailableError(
+                    f"the stale model version {received.model.version} lacks upload {sequence}"
+                )
+            return received
 
         return await self.shapes.request_model(request, parse_response)
 
