@@ -477,3 +477,14 @@ def test_renewal_in_one_state_directory_survives_a_concurrent_one_in_another(clu
     other_file.save_tokens(replace(outdated, pending=generate_renewed_token(int(time.time() * 1000))))
     with Client.from_credentials(store.path, tmp_path / "other", timeout_s=60) as other:
         assert other.get_status().client_id == "store"
+
+
+def test_lock_file_of_another_user_does_not_stop_the_copy_of_the_tokens(tmp_path, monkeypatch):
+    def refuse_lock(path, timeout_s):
+        raise PermissionError(f"{path} belongs to another user")
+
+    monkeypatch.setattr(FileLock, "acquire", refuse_lock)
+    file = TokenFile(tmp_path, "issued", tmp_path / "store.toml")
+    file.save_tokens(file.load_tokens().select_token("renewed"))
+    file.path.unlink()
+    assert file.load_tokens().current == "renewed"

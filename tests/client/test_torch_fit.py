@@ -248,3 +248,14 @@ def test_values_set_before_the_repetition_of_a_call_are_kept(single_node, create
             False,
             7,
         )
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_fit_refuses_an_exported_module_before_it_uploads(single_node, create_federation):
+    module = torch.export.export(torch.nn.Linear(4, 1), (INPUTS,)).module()
+    federation = create_federation(single_node, export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
+    with pytest.raises(ConfigurationError, match="eval"):
+        adapter.fit(lambda *_: None, lambda *_: 1.0, len(INPUTS))
+    assert federation.get_status().highest_sequence == 0
+    assert adapter.sync().receipt.sequence == 1

@@ -24,6 +24,7 @@ from fedkin.client.pytorch.isolation import (
     FrozenTensors,
     Modes,
     UnsavedState,
+    check_evaluation_mode,
     leave_evaluation_mode,
     preserve_modes,
     set_modes,
@@ -181,6 +182,7 @@ class TorchAdapter(Generic[Module]):
         mean loss, and runs in evaluation mode without gradients. Optimizers, counters and extra states
         advance only by the uploaded pass. The next call starts from the last sync, not from the module.
         """
+        check_evaluation_mode(self._module)
         folds = list(folds) if isinstance(folds, Iterator) else folds
         while True:
             with self._access_tensors(), ignore_replacement():

@@ -44,6 +44,17 @@ def preserve_modes(module: torch.nn.Module) -> Iterator[Modes]:
         set_modes(modes)
 
 
+def check_evaluation_mode(module: torch.nn.Module) -> None:
+    """Raise `ConfigurationError` if a graph of `module` refuses `eval()`, as those of `torch.export` do."""
+    for layer in module.modules():
+        if isinstance(layer, torch.fx.GraphModule):
+            try:
+                with preserve_modes(layer):
+                    layer.eval()
+            except NotImplementedError as error:
+                raise ConfigurationError(f"fit() needs module.eval(), so call sync(): {error}") from error
+
+
 @contextmanager
 def leave_evaluation_mode(module: torch.nn.Module) -> Iterator[Modes]:
     """Enclose reads and writes of tensors, and yield the modes from before.

@@ -1,7 +1,7 @@
 """The tokens that a client has chosen to replace the one in its credentials file."""
 
 import logging
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -73,8 +73,9 @@ class TokenFile:
         write_atomically(self.path, msgspec.json.encode(tokens), 0o600)
         if self._copy_path:
             lock_path = self._copy_path.with_suffix(f"{COPY_SUFFIX}.lock")
-            # The directory of the credentials may be read-only.
-            with suppress(OSError), closing(FileLock.acquire(lock_path, _COPY_LOCK_TIMEOUT_S)):
+            with suppress(OSError), ExitStack() as stack:  # The directory may be read-only.
+                with suppress(PermissionError):  # Another user's lock file must not outdate the copy forever.
+                    stack.enter_context(closing(FileLock.acquire(lock_path, _COPY_LOCK_TIMEOUT_S)))
                 if copied := self._read_file(self._copy_path):  # Another state directory may have renewed.
                     tokens = tokens.add_previous(*copied.list_tokens())
                 write_atomically(self._copy_path, msgspec.json.encode(tokens), 0o600)
