@@ -13,3 +13,6 @@ The earlier tests used one scheduler, `LambdaLR`.
 **Cost.** One comparison of each copied tensor for each validation pass. Not measured.
 
 **Test.** `tests/client/test_torch_fit_containers.py`, of which 9 cases fail without the fix.
+
+**A regression of that fix,** found by an independent tester (a model) of the fixes. The built-in methods bypassed a dictionary's second structure, so a `SortedDict` of 4 items iterated over 292 keys.
+Changed items now go through the subclass's own item methods first, if it permits them, and the built-in ones then set the exact content. The test is the case `mirrored`.

@@ -59,7 +59,27 @@ def rotate_keys(ordered, is_training):
     return next(iter(ordered))
 
 
+class MirroredDict(dict):
+    """It has each item as an attribute too."""
+
+    def __setitem__(self, key, value):
+        super().__setitem__(key, value)
+        setattr(self, key, value)
+
+    def __delitem__(self, key):
+        super().__delitem__(key)
+        delattr(self, key)
+
+
+def advance_mirrored(mirrored, is_training):
+    if is_training:
+        mirrored["steps"] = getattr(mirrored, "steps", 0) + 1
+        mirrored[f"step_{mirrored.steps}"] = None
+    return getattr(mirrored, "steps", 0) + len(vars(mirrored))
+
+
 STATES = {
+    "mirrored": (MirroredDict, advance_mirrored),
     "counter": (lambda: collections.Counter(steps=1), advance_counter),
     "order": (lambda: collections.OrderedDict.fromkeys(range(1009)), rotate_keys),
     "immutable": (lambda: (immutable_dict(a=1), immutable_list([1])), lambda *_: 0),
@@ -113,7 +133,9 @@ def test_scheduler_gives_the_uploads_of_sync(create_program, name, schedules_eac
         assert program.inner.param_groups[0]["lr"] == expected.inner.param_groups[0]["lr"]
 
 
-@pytest.mark.parametrize("name", ["counter", "order", "immutable", pytest.param("object", marks=OBJECT_MARK)])
+@pytest.mark.parametrize(
+    "name", ["counter", "mirrored", "order", "immutable", pytest.param("object", marks=OBJECT_MARK)]
+)
 def test_attribute_of_a_layer_gives_the_uploads_of_sync(create_program, name):  # noqa: F811
     program, expected = (create_program(lambda: StatefulLayer(*STATES[name])) for _ in range(2))
     for _ in range(3):

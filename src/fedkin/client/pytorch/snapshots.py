@@ -4,6 +4,7 @@ import math
 import operator
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from itertools import takewhile
 from typing import Any
 
@@ -93,7 +94,15 @@ def _get_dict_type(value: dict[Any, Any]) -> Any:
 
 
 def _restore_dict(target: dict[Any, Any], content: dict[Any, Any]) -> None:
-    dict_type = _get_dict_type(target)
+    if type(target) is not (dict_type := _get_dict_type(target)):
+        # A subclass may keep a second structure, which only its own methods update. It may also forbid them.
+        items = dict(dict_type.items(target))
+        with suppress(Exception):
+            for key in items.keys() - content.keys():
+                del target[key]
+            for key, member in content.items():
+                if key not in items or items[key] is not member:
+                    target[key] = member
     # Removing only the keys from the first difference on keeps the others visible to other threads.
     keys = list(dict_type.keys(target))
     equal_count = sum(takewhile(bool, map(operator.is_, keys, content)))
