@@ -148,7 +148,7 @@ def _precedes_next_upload(
         return False
     floor = max([client.erased_sequence, *(each.sequence for each in copies)])
     # Sequences can be applied in any order, so each one above `floor` needs a receipt from after the point.
-    boundaries = [max(each, floor + 1) for each in client.used_sequences]
+    boundaries = [max(each, floor + 1) for each in client.used_sequences or (1, client.highest_sequence + 1)]
     count, sequence = sum(boundaries[1::2]) - sum(boundaries[::2]), client.highest_sequence
     while count and (
         uploads := history.list_client_uploads(name, client.client_id, sequence, min(count, ROWS_PER_PAGE))
