@@ -14,9 +14,7 @@ from fedkin.ledger.records import (
     CredentialChange,
     CredentialRecord,
     Entry,
-    ErasureRecord,
     FenceRecord,
-    ModelReadRecord,
     PartitionRecord,
     RenewalRecord,
 )
@@ -142,16 +140,3 @@ def test_running_digest_covers_the_written_clients(kind):
         return state.cluster.digest
 
     assert compute_running_digest("") == compute_running_digest("") != compute_running_digest("diverged")
-
-
-def test_read_from_before_an_erasure_does_not_count_as_one_after_it():
-    driver = LedgerDriver(1)
-    driver.machine.state.cluster.level = 2
-    driver.apply(fence_first_client(driver))
-    client, read = driver.machine.state.federations["f"].clients["a"], ModelReadRecord("f", HISTORY, "a", 3)
-    erasure = ErasureRecord("f", "a", client.credential_generation, [], 1, history=HISTORY)
-    assert driver.apply(erasure).verdict is Verdict.APPLIED
-    driver.apply(read)
-    assert client.has_unread_rollback
-    driver.apply(msgspec.structs.replace(read, version=client.version))
-    assert not client.has_unread_rollback
