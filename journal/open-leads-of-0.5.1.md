@@ -39,7 +39,6 @@ Paths are under `src/fedkin/`.
 | A repeated `fit` could see a buffer that was set to its present value by its `_version`, and `local-tensors.pt` could have a copy beside the credentials | Read |
 | After a rollback, `keep_module=True` replaces training that no `state_dict()` has read without saving it, and `keep_module=False` advises `True` for a checkpoint that is replaced either way | Seen |
 | A first upload that is pending at the erasure of its copied model's source stops the agent's reads of that model | Read |
-| The sales reader takes a discount's name or a serial number on a second equal item for a second payment, and asks | Seen |
 | The catalog could tell a dated title from a product that has never sold | Seen |
 
 ## Weights
@@ -55,7 +54,11 @@ Paths are under `src/fedkin/`.
 |---|---|
 | For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0, [at a lower pinball loss](bugs/quantiles-repeat-past-bias.md) | Seen |
 | On a public bakery's sales, last week's sales beat the agent over 12 weeks (22.9 against 25.9). That gap is not explained | Seen |
-| A prepended full export with the date span of an older one loses to it. 0.5.0 does the same | Seen |
+| A product with `promotion` in every row, at a constant price, gets 132 for 210. 0.5.0 does the same | Seen |
+| After `--closed` for the last three Sundays, the next Sunday is 0, and nothing can state the reopening | Seen |
+| In weekly sales, one week's unflagged price cut becomes the regular price (410 for 210), and a week that is closed on all six trading days still orders 25 | Seen |
+| In Parquet, an unused `Duration` column makes the file unreadable, a decimal code keeps ".00", and days since 1970 are read as Excel dates | Seen |
+| An append without a header, with descending dates and daily receipt numbers, gets a question whose answers all miss the true total | Seen |
 | Credentials for a new federation of the same name in another cluster make every cycle exit with 1 (`open_state`) | Seen |
 
 ## Tests that notice less than before
