@@ -9,6 +9,8 @@
 **Fix.** `--copies` names its kind, as in `--copies lines=drop`. `sum` counts a copied day only if no blocks of the file overlap with different units, since it can then only have been given for copies.
 New questions about a copied day offer `--copies days=keep`.
 
+An independent tester (a model) of that fix found that `days=keep` still switched the check for repeated rows off in the whole file. It now exempts only the days that it has kept (`test_answer_for_whole_days_does_not_keep_a_partly_repeated_day`).
+
 **Still summed.** A copied day in a file without shifts, under a `sum` that was saved for another store. Release 0.5.0 offered `sum` for exactly that file, and its answers must hold.
 A later export of a shift whose units have grown has the rows of a third shift.
 

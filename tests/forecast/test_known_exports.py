@@ -452,3 +452,16 @@ def test_prepended_export_of_the_same_days_replaces_the_one_from_noon_or_gets_a_
 def test_second_item_under_a_header_that_resembles_a_payment_is_no_copy(tmp_path, header, values):
     total = write_receipts(path := tmp_path / "sales.csv", header, values, 1)
     assert read_total(path, f"--copies lines=drop --count-unknown '{header}'") == total
+
+
+@pytest.mark.parametrize("repeats_day", [False, True])
+def test_answer_for_whole_days_does_not_keep_a_partly_repeated_day(tmp_path, repeats_day):
+    units = draw_units(np.random.default_rng(0))
+    lines, total = (
+        format_rows(units, [0] * repeats_day + [*range(11)]),
+        units.sum() + repeats_day * units[0].sum(),
+    )
+    path = write_lines(tmp_path / "sales.csv", [*lines, *format_rows(units, [11])])
+    assert read_total(path, "--copies days=keep") == total
+    write_lines(path, [*lines, *format_rows(units // 2, [11], range(4)), *format_rows(units, [11])])
+    assert check_answers(path, "--copies days=keep") == [total, total + (units // 2)[11, :4].sum()]

@@ -1,5 +1,6 @@
 """Asks about rows that may be copies of others in their block, which no header or title separates."""
 
+import datetime
 import math
 import re
 from collections.abc import Sequence
@@ -31,15 +32,16 @@ def remove_repeated_rows(
     rows: pl.DataFrame, block_rows: list[int], columns: Columns, headers: Sequence[str], options: SalesOptions
 ) -> tuple[pl.DataFrame, list[RowIssue]]:
     """Follows `remove_overlaps`. `block_rows` start the blocks, and `headers` are those of the file."""
-    rows, issues = _remove_repeated_days(rows, options)
+    rows, issues, kept_dates = _remove_repeated_days(rows, options)
+    is_unanswered = ~rows["date"].is_in(kept_dates).fill_null(False)
     # Rows that differ in a status or a type, such as a sale and its void, are no copies.
     line_names = [*_LINE_COLUMNS, *map(str, columns.kinds)]
-    if "keep" in (options.copies.get("days"), options.copies.get("rows")):
+    if options.copies.get("rows") == "keep":
         removed: list[RowIssue] = []
     elif rows["receipt"].count():
         is_copy = _find_returning_receipts(rows, [*line_names, "date_text", "time"])
         reason = "an earlier row of its receipt, above other receipts"
-        rows, removed = remove_copies(rows, is_copy, "rows", reason, options)
+        rows, removed = remove_copies(rows, is_copy & is_unanswered, "rows", reason, options)
     else:
         # A till has one of a few whole numbers. Amounts, counts and row ids differ between copies.
         numbers = [
@@ -50,7 +52,7 @@ def remove_repeated_rows(
         labels = [*map(str, (*columns.kinds, *columns.text_indexes)), *numbers]
         is_copy = _find_repeated_totals(rows, block_rows, labels)
         reason = "a later row for its product and day, although other days have only one"
-        rows, removed = remove_copies(rows, is_copy, "rows", reason, options)
+        rows, removed = remove_copies(rows, is_copy & is_unanswered, "rows", reason, options)
     issues += removed
     keys = rows.select(line_names).hash_rows()
     if not (is_repeated := find_duplicates(keys, keys.filter(rows["units"] != 0))).any():
@@ -103,8 +105,13 @@ def find_duplicates(keys: pl.Series, counted_keys: pl.Series) -> pl.Series:
     return keys.is_in(counted_keys.filter(counted_keys == counted_keys.shift()).implode())
 
 
-def _remove_repeated_days(rows: pl.DataFrame, options: SalesOptions) -> tuple[pl.DataFrame, list[RowIssue]]:
-    """Ask about a day that occurs several times, as after appending an export without its header."""
+def _remove_repeated_days(
+    rows: pl.DataFrame, options: SalesOptions
+) -> tuple[pl.DataFrame, list[RowIssue], list[datetime.date]]:
+    """Ask about a day that occurs several times, as after appending an export without its header.
+
+    The last result has the days whose copies are kept.
+    """
     keys = rows.select("store", "product", "receipt", "date_text", "time", "units").hash_rows()
     days = _count_copies(rows, keys, pl.col("units").is_not_null()).filter(
         pl.col("copy_counts").list.sum() == pl.col("len"),
@@ -116,7 +123,7 @@ def _remove_repeated_days(rows: pl.DataFrame, options: SalesOptions) -> tuple[pl
         if (count := math.gcd(*counts)) > 1
     }
     if not counts or options.copies.get("days") == "keep":
-        return rows, []
+        return rows, [], list(counts)
     if "days" not in options.copies:
         date, count = next(iter(counts.items()))
         raise Question(
@@ -126,7 +133,7 @@ def _remove_repeated_days(rows: pl.DataFrame, options: SalesOptions) -> tuple[pl
         )
     is_copy = pl.int_range(pl.len()).over("key") % pl.col("date").replace_strict(counts, default=1) > 0
     is_copy = pl.lit(rows.select("date", key=keys).select(is_copy).to_series())
-    return remove_rows(rows, [("a copy of its whole day", "product", is_copy)])
+    return *remove_rows(rows, [("a copy of its whole day", "product", is_copy)]), []
 
 
 def _find_repeated_totals(rows: pl.DataFrame, block_rows: list[int], label_names: list[str]) -> pl.Series:

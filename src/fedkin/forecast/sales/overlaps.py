@@ -25,7 +25,7 @@ def remove_overlaps(
     """
     overlap, copy_options = options.overlap, options
     if overlap == "sum":
-        copy_options = SalesOptions(copies={"days": "keep"}).merge(options)
+        copy_options = SalesOptions(copies={"days": "keep", "rows": "keep"}).merge(options)
     blocks = blocks | {row: [None] for row in _find_headerless_exports(rows, list(blocks))}
     if len(blocks) < 2:
         return rows, [], copy_options
