@@ -13,6 +13,10 @@ Paths are under `src/fedkin/`.
 | With a stale NFS mount of the archive, systemd can fail before the node runs (`ReadWritePaths`) | Read |
 | A restore over existing files keeps a later `members.1`, after which the node waits and serves nothing | Read |
 | On NFS, the lock of a data directory is local to one machine | Read |
+| The scrub does not check the schema's text in `ledger.sqlite` | Seen |
+| A concurrent rollback or change of partitions makes a change of settings fail with 409, since they share `settings_generation` | Read |
+| A `--like` copy that a node of 0.5.0 has dated before the client's erasure is erased by `finalize` | Read |
+| A `resume` gives a client that has changed its partition a new version with the earlier inputs (`raise_counters`) | Read |
 | A kernel that loads late can abort a node that lacks memory | Seen, under a lowered memory limit |
 | Without free descriptors, a removed node exits with 1 instead of erasing its data, and the status shows a failing purge for over a minute afterwards | Seen, under a lowered limit |
 
@@ -33,8 +37,9 @@ Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| `fit` uploads before it raises for a module from `torch.export`. It could raise first | Seen |
 | An older copy of a state directory reuses sequences after a restore. It could jump to `sequence_floor`, and state its own sequence for the report | Read |
+| On a link that is known to be slow, nothing is probed before 1.5 times the body's transit time, so a frozen node can cost over ten times `timeout_s`. If the probe of the quorum times out, the model is downloaded twice | Read |
+| A client that was alone may lose its own embedding rows when it first gets neighbors | Read |
 | With the module as an argument, the conversions could omit all counters and keep `num_batches_tracked` loadable | Read |
 | A repeated `fit` could see a buffer that was set to its present value by its `_version`, and `local-tensors.pt` could have a copy beside the credentials | Read |
 | After a rollback, `keep_module=True` replaces training that no `state_dict()` has read without saving it, and `keep_module=False` advises `True` for a checkpoint that is replaced either way | Seen |
@@ -54,6 +59,8 @@ Paths are under `src/fedkin/`.
 |---|---|
 | For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0, [at a lower pinball loss](bugs/quantiles-repeat-past-bias.md) | Seen |
 | On a public bakery's sales, last week's sales beat the agent over 12 weeks (22.9 against 25.9). That gap is not explained | Seen |
+| In a file that is sorted by product, an unreadable date on a product's oldest row counts as the previous product's latest day, so the file is refused. 0.5.0 reads it | Seen |
+| A product's own yearly peak of 2 or 12 days is hardly forecast from three earlier years. 0.5.0 does the same | Seen |
 | A product with `promotion` in every row, at a constant price, gets 132 for 210. 0.5.0 does the same | Seen |
 | After `--closed` for the last three Sundays, the next Sunday is 0, and nothing can state the reopening | Seen |
 | In weekly sales, one week's unflagged price cut becomes the regular price (410 for 210), and a week that is closed on all six trading days still orders 25 | Seen |
