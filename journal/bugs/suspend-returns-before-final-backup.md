@@ -12,3 +12,6 @@ That copy then [protects its uploads](replace-deletes-uploads-of-fenced-owner.md
 **Cost.** The command lasts as long as that manifest takes.
 
 **Test.** `test_owner_can_be_stopped_once_its_suspension_has_returned` in `tests/transfer/test_outdated_copies.py`.
+
+**Bugs in this fix,** found by an independent tester (a model) who read it. The wait never ended if the nodes' errors did not name the federation, as for a token of one federation or beyond four failing ones. Any backup's error now ends it after 15 s, with the warning.
+It was also silent if the backup was incomplete, or if the cluster had no chain yet. Both only get the warning, so those uploads still need a file. `test_suspension_warns_if_its_backup_lacks_uploads` checks the three on given statuses.

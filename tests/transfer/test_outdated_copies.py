@@ -3,11 +3,14 @@
 import shutil
 import sys
 from contextlib import nullcontext
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from fedkin.client import transfer
+from fedkin.client.admin import AdminClient
+from fedkin.protocol.messages import ArchiveStatus
 from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.archive.clusters import (
@@ -187,7 +190,7 @@ def test_restore_in_a_former_owner_deletes_no_upload_that_only_it_has(is_suspend
         assert sync_client(client, 2).status == 200
         if is_suspended:
             owner.admin.suspend_federation("chain")
-            assert "may lack the last uploads" in caplog.text
+            assert "may lack uploads" in caplog.text
         kill_nodes(owner)
         with LocalCluster(1, archive=archive, node_settings=SETTINGS) as successor:
             run_command(successor, *restore)
@@ -317,6 +320,26 @@ def test_owner_can_be_stopped_once_its_suspension_has_returned(tmp_path):
         transfer.restore_from_archive(successor.admin, "chain")
         run_command(successor, *RESUME)
         assert send_admin_request(successor, "GET", "/clients/a/uploads/2").status == 200
+
+
+@pytest.mark.parametrize(
+    "archive_state, fields, expected",
+    [
+        ("archived", {"backup_lags_s": {"f": 1e6}, "backup_errors": {0: "other: failed"}}, "other: failed"),
+        ("archived", {"incomplete_backups": ["f"]}, "incomplete"),
+        ("unowned", {}, "does not write it"),
+    ],
+)
+def test_suspension_warns_if_its_backup_lacks_uploads(archive_state, fields, expected, caplog, monkeypatch):
+    monkeypatch.setattr("fedkin.client.admin.api.ARCHIVE_TIMEOUT_S", 0)
+    phases = [Mock(phase="active", archive_state="pending"), Mock(archive_state=archive_state)]
+    status = Mock(archive=ArchiveStatus("url", **fields))
+    with AdminClient(["http://127.0.0.1:1"], "token") as admin:
+        monkeypatch.setattr(admin, "get_phase", Mock(side_effect=phases))
+        monkeypatch.setattr(admin, "change_phase", Mock())
+        monkeypatch.setattr(admin, "get_cluster_status", lambda: status)
+        admin.suspend_federation("f")
+    assert expected in caplog.text
 
 
 def test_previous_backup_needs_no_further_statement_about_the_skipped_one(tmp_path):

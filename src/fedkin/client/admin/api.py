@@ -178,28 +178,31 @@ class AdminApi:
             status = self.change_phase(name, status.create_change("active"))
         if status.phase != "suspended":
             self.change_phase(name, status.create_change("suspended"))
-        if error := self._wait_for_backup(name):
+        if error := self._wait_for_backup(name, was_pending=status.archive_state == "pending"):
             _logger.warning(
-                "the continuous backup of federation %r may lack the last uploads (%s). Before another "
+                "the continuous backup of federation %r may lack uploads (%s). Before another "
                 "cluster takes it over, repeat this command, or run 'fedkin federation backup'",
                 name,
                 error,
             )
 
-    def _wait_for_backup(self, name: str) -> str | None:
+    def _wait_for_backup(self, name: str, *, was_pending: bool) -> str | None:
         """Return None once it has all earlier changes, or the error that prevents that."""
         started_at = working_at = time.monotonic()
         while True:
             elapsed_s = time.monotonic() - started_at
-            if self.get_phase(name).archive_state not in ("archived", "pending"):
-                return None
+            if (archive_state := self.get_phase(name).archive_state) not in ("archived", "pending"):
+                return (
+                    "this cluster does not write it" if was_pending and archive_state == "unowned" else None
+                )
             if not (archive := self.get_cluster_status().archive):
                 return None
             if archive.errors:
                 return next(iter(archive.errors.values()))
             if archive.backup_lags_s.get(name, 0.0) <= elapsed_s:
-                return None
-            if not (errors := archive.list_backup_errors(name)):
+                return "it is incomplete" if name in archive.incomplete_backups else None
+            # A node names only a few federations in its errors, and none to a token of one federation.
+            if not (errors := archive.list_backup_errors(name) or list(archive.backup_errors.values())):
                 working_at = time.monotonic()
             elif time.monotonic() >= working_at + ARCHIVE_TIMEOUT_S:
                 return errors[0]
