@@ -11,7 +11,7 @@
 **Rejected.** A new layout of the 128 levels would separate the clients of different shapes, and 0.5.0 would misread it. Merging added layers into existing levels would hide the smaller layer, and make upgraded clients outliers.
 
 **Cost.** With n added layers, an outlier in one that stays below the largest is found only from 4^n times the usual variance. An upload that a node of 0.5.0 received is not checked.
-The first two clients of a later shape with further statistics are hardly checked by those of earlier shapes.
+A client that is two or more such extensions behind compares the first two clients of the latest shape on more layers than it has, and can lose them as neighbors.
 
 **Test.** `tests/attention/test_added_statistics.py`.
 
@@ -23,3 +23,7 @@ Test: `test_clients_of_two_extended_shapes_stay_neighbors`.
 
 **One outlier channel in a wide layer** passed, as an independent tester (a model) observed. A layer's level was its mean variance, which hid 770 times the usual variance in one of 256 channels.
 It is now the root mean square of the variances, which hides at most 62 times (both derived). The first test has such a layer.
+
+**The first client of a later shape** was compared only with itself after the second repair, as an independent tester (a model) of the forecast agent found: its peers got a variance of 142,000 for 1.
+The last two bytes of that padding now hold both levels without the latest extension's layers, which is what the previous shape has. Applying the plain levels instead would have excluded healthy upgraded clients again.
+Test: `test_first_clients_of_a_later_shape_are_neighbors_unless_outliers`.

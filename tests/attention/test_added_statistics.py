@@ -109,6 +109,20 @@ def test_outlier_of_the_last_client_of_an_earlier_shape_is_no_neighbor():
     assert fleet.sync(5, 2) == {1, 2, 3, 4}
 
 
+@pytest.mark.parametrize("shape_index", [2, 3])
+@pytest.mark.parametrize("upgraded_count", [1, 2])
+@pytest.mark.parametrize("changes", [{}, {"large.running_var": 1e6}, {"small.running_var": 10}])
+def test_first_clients_of_a_later_shape_are_neighbors_unless_outliers(changes, upgraded_count, shape_index):
+    third = FIRST | ADDED | {"third.running_var": np.ones(8, np.float32)}
+    fleet = ExtendedFleet(FIRST | ADDED, third, third | {"fourth.running_var": np.ones(8, np.float32)})
+    for client in range(5):
+        fleet.sync(client, *((shape_index, changes) if client < upgraded_count else ()))
+    expected = set(range(upgraded_count if changes else 0, 5))
+    assert fleet.sync(5) == expected
+    fleet.attention.set_profile(0, fleet.attention.select_neighbors(0, None).profile, 1)
+    assert fleet.sync(5) == expected
+
+
 def test_rollback_restores_the_added_levels():
     sketch, traits = ExtendedFleet(FIRST | ADDED).inspect_upload(0, 1, {})
     data = restore_profile(b"", [InspectedUpload.from_sketch(sketch, traits[0])], [1.0], [], 0)

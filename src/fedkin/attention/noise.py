@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedkin.attention.constants import AdaptiveConstants
+from fedkin.attention.constants import MIN_MEDIAN_COUNT, AdaptiveConstants
 from fedkin.attention.kernels import (
     Float64Array,
     compile_kernel,
@@ -31,8 +31,6 @@ from fedkin.attention.sketch import SKETCH_SIZE, Sketch
 from fedkin.attention.table import TableArrays
 
 _TINY = 1e-60
-_MIN_MEDIAN_COUNT = 3
-"""Among fewer peers, one outlier can be the median."""
 _MAX_ROUNDING_RATIO = 1e-10
 """Noise below this fraction of the squared sketch is mostly rounding, from which no rate can be measured."""
 _REFERENCE_COUNT = 7
@@ -91,7 +89,7 @@ def estimate_noise(
     update_energy = compute_dot(query.update, query.update)
     own_noise = previous["noise"] + update_energy
     is_measured = previous["link_count"] and previous["noise"] > 0
-    has_few_peers = np.count_nonzero(peer_noises) < _MIN_MEDIAN_COUNT
+    has_few_peers = np.count_nonzero(peer_noises) < MIN_MEDIAN_COUNT
     if is_measured and has_few_peers and level > constants.max_noise_growth * own_noise:
         level = own_noise
         # Each further upload at that distance is evidence that it is the usual one.
@@ -139,7 +137,7 @@ def _measure_precise_noise(
     precise = np.flatnonzero((noises > 0) & (noises < max_noise))
     # A few clients with the same rows look precise too, and must not separate many alike ones.
     min_count = max(
-        constants.min_precise_share * np.count_nonzero(peer_noises >= max_noise), _MIN_MEDIAN_COUNT
+        constants.min_precise_share * np.count_nonzero(peer_noises >= max_noise), MIN_MEDIAN_COUNT
     )
     if len(precise) < min_count or profile["trajectory"]["comparison_count"] < constants.min_kinship_count:
         return 0.0

@@ -5,6 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from fedkin.attention.constants import MIN_MEDIAN_COUNT
 from fedkin.attention.kernels import Float64Array, compile_kernel, find_positive_median, find_ranked_value
 from fedkin.attention.profiles import ClientIndexes, Profile, Profiles
 from fedkin.attention.search import Candidates
@@ -52,6 +53,14 @@ def _check_added_statistics(rows: Profiles, profile: Profile, clients: ClientInd
     counts = np.array([rows[index]["training"]["addition_count"] for index in clients])
     own_count, own_max = profile["training"]["addition_count"], profile["max_added_level"]
     max_levels, mean_levels = rows["max_added_level"][clients], rows["mean_added_level"][clients]
+    # The earlier levels of the next shape cover the client's layers. Those of a later shape cover more, and
+    # bound only the uploads that are too few for a median of their own.
+    is_rare = np.bincount(counts)[counts] < MIN_MEDIAN_COUNT
+    for position, addition_count in enumerate(counts):
+        training = rows[clients[position]]["training"]
+        if addition_count == own_count + 1 or (addition_count > own_count and is_rare[position]):
+            max_levels[position] = training["max_earlier_level"]
+            mean_levels[position], counts[position] = training["mean_earlier_level"], own_count
     is_usual = _compare_added_levels(max_levels, counts, own_max, own_count)
     is_usual &= _compare_added_levels(mean_levels, counts, profile["mean_added_level"], own_count)
     # An earlier shape has a subset of the client's layers, so the largest level of those bounds it too.

@@ -37,10 +37,17 @@ PROFILE_TRAITS_DTYPE = np.dtype(
     ],
     align=True,
 )
-ADDED_LEVEL_NAMES = "max_added_level", "mean_added_level", "addition_count"
+ADDED_LEVEL_NAMES = (
+    "max_added_level",
+    "mean_added_level",
+    "addition_count",
+    "max_earlier_level",
+    "mean_earlier_level",
+)
 """The largest and the mean level of the layers whose running statistics `levels` does not cover, since an
 extension added them, and the number of such extensions, or 0. A layer's level is that of the root mean
-square of its variances. The levels are comparable only if that number is equal."""
+square of its variances. The levels are comparable only if that number is equal. The *earlier* levels omit the
+layers of the latest such extension, so they are comparable with the levels of the shape before it."""
 TRAITS_DTYPE = np.dtype(PROFILE_TRAITS_DTYPE.descr + [(name, "u1") for name in ADDED_LEVEL_NAMES], align=True)
 Traits: TypeAlias = NDArray[np.void]
 """One element of `TRAITS_DTYPE` for each upload."""
@@ -58,7 +65,10 @@ _STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
 SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
 """`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
 STATISTIC_DTYPE = np.dtype(
-    [(name, "<i8") for name in ("offset", "format", "count", "layer", "is_variance", "additions", "start")]
+    [
+        (name, "<i8")
+        for name in ("offset", "format", "count", "layer", "is_variance", "additions", "is_earlier", "start")
+    ]
 )
 """Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`.
 `additions` is 0 if `levels` covers the tensor, and otherwise the trait `addition_count`."""
@@ -139,7 +149,9 @@ def _list_statistics(
     first = next((each for each in shapes if each.list_statistic_tensors()), shapes[0])
     covered = first.list_statistic_tensors()
     added = [tensor for tensor in shapes[-1].list_statistic_tensors() if tensor not in covered]
-    addition_count = len({tuple(each.list_statistic_tensors()) for each in shapes} - {(), tuple(covered)})
+    tensor_lists = dict.fromkeys(tuple(each.list_statistic_tensors()) for each in shapes)
+    additions = [tensors for tensors in tensor_lists if tensors not in ((), tuple(covered))]
+    earlier_names = {tensor.name for tensors in additions[:-1] for tensor in tensors if tensor not in covered}
     layers: list[dict[str, int]] = [{}, {}]
     rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
     for is_added, (shape, tensors) in enumerate([(first, covered), (shapes[-1], added)]):
@@ -150,9 +162,8 @@ def _list_statistics(
             layer_name, is_variance = shape.unlisted.get(tensor.name, listed)
             layer = layers[is_added].setdefault(layer_name, len(layers[is_added])) % LEVEL_COUNT
             count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
-            rows.append(
-                (*locations[tensor.name], count, layer, is_variance, is_added * addition_count, start)
-            )
+            addition = is_added * len(additions), tensor.name in earlier_names
+            rows.append((*locations[tensor.name], count, layer, is_variance, *addition, start))
             initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
             start += count
     levels_per_layer = max(1, LEVEL_COUNT // len(layers[0])) if layers[0] else 0
@@ -263,7 +274,7 @@ def _load_difference(address: int, index: int) -> float:
 @compile_short_kernel
 def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array, traits: Any) -> None:
     group_count, levels = layout.levels_per_layer, traits["levels"]
-    added_levels = np.zeros(LEVEL_COUNT if group_count else 0, np.int64)
+    added_levels = np.zeros((2, LEVEL_COUNT if group_count else 0), np.int64)  # All, and the earlier ones.
     for tensor in layout.statistics:
         if tensor["additions"]:
             traits["addition_count"] = tensor["additions"] % 256
@@ -273,7 +284,8 @@ def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array
                 variance = value if tensor["is_variance"] else value * value
                 square_sum += variance * variance
             level = _compute_level(math.sqrt(square_sum / tensor["count"]), True)
-            added_levels[tensor["layer"]] = max(added_levels[tensor["layer"]], level)
+            for row in range(1 + tensor["is_earlier"]):
+                added_levels[row, tensor["layer"]] = max(added_levels[row, tensor["layer"]], level)
             continue
         for group in range(group_count):
             start, largest = group * tensor["count"] // group_count, 0.0
@@ -281,12 +293,21 @@ def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array
                 largest = max(largest, _load_magnitude(address, tensor, index, layout, half_values))
             index = tensor["layer"] * group_count + group
             levels[index] = max(levels[index], _compute_level(largest, tensor["is_variance"] != 0))
-    level_sum = added_count = 0
-    for index in range(len(added_levels)):
-        added_level = int(added_levels[index])
-        traits["max_added_level"] = max(traits["max_added_level"], added_level)
-        level_sum, added_count = level_sum + added_level, added_count + (added_level > 0)
-    traits["mean_added_level"] = level_sum // max(added_count, 1)
+    traits["max_added_level"], traits["mean_added_level"] = _summarize_levels(added_levels[0])
+    traits["max_earlier_level"], traits["mean_earlier_level"] = _summarize_levels(added_levels[1])
+
+
+@compile_short_kernel
+def _summarize_levels(levels: NDArray[np.int64]) -> tuple[int, int]:
+    """Return the maximum and the mean of the nonzero `levels`, or zeros."""
+    max_level = level_sum = level_count = 0
+    for level in levels:
+        max_level, level_sum, level_count = (
+            max(max_level, level),
+            level_sum + level,
+            level_count + (level > 0),
+        )
+    return max_level, level_sum // max(level_count, 1)
 
 
 @compile_short_kernel
