@@ -50,3 +50,16 @@ Three of the 100 fleets are still far worse than with 0.5.0, at 1.4 to 6.8 times
 **Tests.** In `tests/attention/test_independence.py`: `test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group` and `test_distinct_clients_do_as_well_as_alone_beside_a_precise_group`.
 `test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones` guards the required count, and `test_idle_rest_of_their_group_does_not_separate_active_clients` that bound.
 `test_distinct_clients_do_as_well_as_alone_beside_a_small_group` is an expected failure.
+
+## A regression of this fix
+
+**Found by** an independent tester (a model) of the forecast agent. Eight clients with new noise in each pass trained alone beside five precise ones of the same optimum: RMSE 0.57, against 0.21 with 0.5.0.
+
+**Causes.** The precise candidates were among the seven nearest peers that give the reference distance, so they were compared with themselves. Without that, low rates still failed, probably because the client's own noisy extrapolation dominates both distances.
+
+**Fix.** The reference comes from the noisier peers alone. If a client's updates do not repeat, a candidate within `2u·u/η` counts as nearer: that is four times the variance of a model that trains alone on such noise.
+
+**Measured** on 50 fleets of each kind that chose nothing: such clients have 0.56 of their error alone, from 0.91. Noisy members with fixed or new rows have 0.767, from 0.776, and distinct clients keep 1.139.
+**Cost.** One of 40 development fleets of distinct clients rose from 1.01 to 5.7 times the error alone (0.5.0: 28).
+
+**Test.** `test_noisy_clients_pool_beside_fewer_precise_ones_of_their_group`.

@@ -220,6 +220,21 @@ def test_distinct_clients_do_as_well_as_alone_beside_a_precise_group(
     assert np.median(ratios) < 1.15, np.round(ratios, 2)
 
 
+@pytest.mark.parametrize(("noisy_count", "precise_count"), [(8, 5), (16, 10)])
+@pytest.mark.parametrize("rate", [0.1, 0.2, 0.5, 0.8])
+def test_noisy_clients_pool_beside_fewer_precise_ones_of_their_group(noisy_count, precise_count, rate):
+    generator, driver = np.random.default_rng(1), AttentionDriver(np.zeros(200))
+    optimum, deviations = generator.normal(size=200), [1.0] * noisy_count + [0.1] * precise_count
+    models, local_models = np.zeros((2, len(deviations), 200))
+    for _ in range(30):
+        for client in generator.permutation(len(deviations)).tolist():
+            target = generator.normal(optimum, deviations[client])
+            local_models[client] += rate * (target - local_models[client])
+            models[client] = driver.sync_model(client, models[client] + rate * (target - models[client]))
+    error, local_error = (np.linalg.norm(each[:noisy_count] - optimum) for each in (models, local_models))
+    assert error < 0.6 * local_error
+
+
 @seeds
 def test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones(seed):
     fleet = MemberFleet(create_groups(1, 20, 200), seed, noise_deviation=1)

@@ -146,20 +146,26 @@ def _measure_precise_noise(
         np.array([get_probe_rate(rows[index], constants.min_horizon_rate) for index in clients[precise]])
     )
     own = query.sketch + _get_unblending_factor(profile, min_rate) * profile["mean_update"].astype(np.float32)
-    peers = np.flatnonzero(peer_noises)
+    peers = np.flatnonzero(peer_noises >= max_noise)
     nearest = clients[peers[find_smallest(distances[peers], _REFERENCE_COUNT)]]
     references = np.array([_compute_unblended_distance(rows[index], own, min_rate) for index in nearest])
     reference, ratio = find_positive_median(references), constants.unblended_distance_ratio
     equidistant_noises, nearer_count = np.zeros(len(clients)), 0
     max_idle_rate = constants.max_idle_rate_ratio * get_probe_rate(profile, constants.min_rate)
     max_rounding = _MAX_ROUNDING_RATIO * compute_dot(query.sketch, query.sketch)
+    # Updates that do not repeat are noise, which alone leads this far from the client's own group.
+    max_noise_distance = 0.0
+    if profile["update_weight_sum"] > 1:
+        update_energy = compute_dot(query.update, query.update)
+        max_noise_distance = constants.noise_distance_gain * update_energy / profile["training_rate"]
     for index in precise:
         row = rows[clients[index]]
         if distances[index] < ratio * reference:
             distance = _compute_unblended_distance(row, own, min_rate)
             # A few active clients drift away together from the idle rest of their group.
             may_be_idle = row["training_rate"] < max_idle_rate or noises[index] < max_rounding
-            if distance < reference * (constants.min_idle_distance_ratio if may_be_idle else 1 / ratio):
+            min_distance = reference * (constants.min_idle_distance_ratio if may_be_idle else 1 / ratio)
+            if distance < min_distance or distances[index] < max_noise_distance:
                 nearer_count += 1
             elif distance < reference * ratio and not _is_idle(row, 0.0, constants):
                 equidistant_noises[index] = noises[index]
