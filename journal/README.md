@@ -166,11 +166,12 @@ An entry is marked **Removed** if its design is no longer in the product, and *p
 | [Fault testing: the method, and what it found](fault-testing.md) | |
 | [An independent check of the promises](promise-check.md) | |
 | [The independent check of release 0.5.0](release-check.md) | |
+| [The first whole run of the long fault suite](long-suite-of-0.5.1.md) | |
 | [Tests of the bugs of 0.3.0 and 0.4.0](tests-of-earlier-bugs.md) | |
 | [Review against the libraries, and fuzzing](library-review.md) | |
 | [Design reviews](design-review.md) | |
 | [First use](first-use.md) | |
-| [Contradictions between the documents of 0.3.0](contradictions.md) | |
+| [Contradictions between the documents](contradictions.md) | |
 | [Which open cases of the cluster are limits](cluster-limits.md) | |
 | [Leads that are neither shown nor refuted](open-leads.md) | |
 | [Leads from the tests of the fixes of 0.5.1](open-leads-of-0.5.1.md) | |

@@ -1,4 +1,6 @@
-# Contradictions between the documents of 0.3.0
+# Contradictions between the documents
+
+## Those of 0.3.0
 
 An independent tester (a model) listed every promise of the requirements and the manual, and found 24 pairs that disagreed. Where they differed in substance, the code had to keep the stronger one.
 
@@ -28,3 +30,20 @@ An independent tester (a model) listed every promise of the requirements and the
 | A stolen node key needs a blocked address; it needs a new cluster and CA | The stronger advice, since the key works from any address |
 | The agent uses only HTTPS; loopback has no TLS | Wording |
 | A damaged Parquet file does not stop the forecast; the last forecast is kept | The changelog of 0.2.0 was wrong: no forecast can come from an unreadable export |
+
+## Those of 0.5.0
+
+A second list had 44 pairs. The code changed for these, and each has its entry in [bugs/](bugs/).
+
+| The statements | Settled by |
+|---|---|
+| A complete revocation is served by no node; a replaced machine serves stale reads | Revocations wait for that machine |
+| Changes of credentials are archived at once; renewals take up to an hour | The continuous backup has them within 60 s |
+| No replaced training is applied; after a restore it can be uploaded | `resume` repeats rollbacks, and asks about the training |
+| `rotate --list` readmits nobody; a list of one does | A list readmits nobody |
+| Other stores' influence is bounded; not for a product without sales | It is bounded by the best seller |
+| One or two peaks are left out; the second counts | It is left out once the usual sales follow |
+
+The others were settled in the text alone. Most were a sentence that lacked an exception which another page of 0.5.0 already stated, so `docs/promises.md` now names these: an operator's explicit `--skip-erasure`, `--undelete` and
+`--skip-rollbacks`; a storage limit, a share, and the wait during a rollback or a move; the lag of the dashboard; and the cluster's total load in round ids. The rest were outdated figures, ports and links.
+One remains a known issue: the chart's Service routes only to ready pods.

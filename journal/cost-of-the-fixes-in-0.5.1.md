@@ -14,6 +14,10 @@
 | | e40b9ada | 2,989, 3,003, 2,951 | 3.46, 3.41, 3.51 | 376, 393, 367 |
 | 200,000 parameters, after those | 2143b62f | 663, 715, 1,067 | 11.57, 9.43, 9.21 | 1,814, 1,639, 1,809 |
 | | e40b9ada | 1,032, 769, 950 | 9.69, 9.01, 9.04 | 1,625, 1,579, 1,648 |
+| 11,000 parameters, a fourth machine | 2143b62f | 2,545, 3,064, 3,181 | 4.01, 3.31, 3.24 | 604, 367, 392 |
+| | 844d6d03, with the secret sketch seed | 2,592, 3,160, 2,807 | 3.68, 3.23, 3.59 | 676, 362, 404 |
+| 200,000 parameters, after those | 2143b62f | 1,243, 648, 821 | 9.79, 10.62, 8.62 | 949, 1,645, 1,606 |
+| | 844d6d03 | 938, 1,215, 812 | 8.52, 8.36, 9.59 | 1,379, 1,282, 1,477 |
 
 CPU per sync is unchanged. In the first comparison, where the large models followed the small ones on one cluster, their throughput fell by 17%. The second, with the large models alone, did not repeat that, and 0.5.0 itself varied as much.
-The third had the order of the first, and did not repeat it either: the throughput of large models varies by a third between runs of one commit. No comparison has an archive, whose [checks](verified-backups.md) have their own cost.
+The third and fourth had the order of the first, and did not repeat it either: the throughput of large models varies by a third between runs of one commit. No comparison has an archive, whose [checks](verified-backups.md) have their own cost.

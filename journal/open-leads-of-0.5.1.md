@@ -24,10 +24,18 @@ Paths are under `src/fedkin/`.
 
 | Lead | Evidence |
 |---|---|
-| `restore --accept-missing` lasts for the whole backfill, so 15 s of errors on any later segment omit it for good | Read |
-| `Restorer._import_clients` starts a new import if the manifest has changed, which probably drops that statement | Read |
-| After one required omission, `has_all_rows` stays false, so each later `resume` keeps a full copy of the backup | Read |
 | A foreign file in a deleted backup's directory keeps its `KEPT` line | Read |
+| Over plain HTTP, a suspension does not wait for the backup, a rotation in a former owner is applied, and a repeated extension's values are not compared | Read |
+| `resume` does not tell two copies of the same disks apart, so it misses the other's later uploads | Read |
+| A move's source that is deleted in the seconds after an outage of the archive deletes its backup before the destination has one | Read |
+| A rehearsal in a move's source ends the real redirect | Read |
+| `federation delete` in a former owner does not say that the real federation still serves | Seen |
+| `restore` of a 0.4.0 backup from before a `suspend` and `resume` calls the cluster's own erasures another cluster's | Seen |
+| An erasure reaches neither an unfinished move's import nor an unresumed or fenced copy, and no message says so | Read |
+| If both sides were restored, a rollback of one branch can be repeated on the other's unrelated round (`find_replaced_round`) | Read |
+| A manifest whose write timed out, and that arrives after `_delete_abandoned_objects`, is the latest until the next step and lacks its segments | Read |
+| If the clock of the backup's writer is ahead, `suspend` can stop waiting early | Read |
+| A start from copied disks between `configure` and `resume` forgets which settings were set (`_set_phase`) | Read |
 | A paused former owner's late manifest with the same number could displace the one that an erasure has rewritten (`erase_clients`) | Read |
 | After the last node's upgrade, an idle federation shows the age of its last manifest as lag until its first rewrite | Read |
 | A model that a pending request built during a suspension, after the backup was read, answers 410 instead of 404 after the restore | Seen |
