@@ -83,6 +83,16 @@ def test_idle_rest_of_their_group_does_not_separate_active_clients(rate_factor):
         assert fleet.run_passes(60)[-20:].diagonal(axis1=1, axis2=2)[:, :active_count].mean() < 0.8, seed
 
 
+def test_active_clients_keep_each_other_while_most_of_their_group_trains_slowly():
+    self_weights = []
+    for seed in range(6):
+        fleet = MemberFleet([Member(index // 10, 150) for index in range(20)], seed)
+        fleet.run_passes(30)
+        fleet.learning_rates[3:10] *= 0.1
+        self_weights.append(fleet.run_passes(60)[-20:].diagonal(axis1=1, axis2=2)[:, :3].mean())
+    assert np.mean(self_weights) < 0.6, np.round(self_weights, 2)
+
+
 def measure_frequent_client(seed, initial_pass_count):
     """Return its mean error over that of training alone, and its mean weight on unlike clients."""
     size, sync_count = draw_values(seed, [3, 6], [50, 100])

@@ -89,12 +89,15 @@ def test_distinct_clients_do_as_well_as_alone_beside_a_small_group():
     assert np.mean(ratios) < 1.15
 
 
-@expect_failure("the slow majority's small noise is the level, and it trains too much to count as idle")
-def test_active_clients_keep_each_other_while_most_of_their_group_trains_slowly():
-    self_weights = []
-    for seed in range(6):
-        fleet = MemberFleet([Member(index // 10, 150) for index in range(20)], seed)
-        fleet.run_passes(30)
-        fleet.learning_rates[3:10] *= 0.1
-        self_weights.append(fleet.run_passes(60)[-20:].diagonal(axis1=1, axis2=2)[:, :3].mean())
-    assert np.mean(self_weights) < 0.6, np.round(self_weights, 2)
+@expect_failure(
+    "a hardly trained group is near the origin, and so nearer to them than they are to each other"
+)
+def test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly():
+    ratios = []
+    for seed in range(4):
+        fleet = MemberFleet([Member(min(index, 4), 400) for index in range(14)], seed, 100, 0.1, 0.05)
+        share_coefficients(fleet, 0.3)
+        fleet.learning_rates[4:] *= 0.03
+        fleet.run_passes(60)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[:4].mean())
+    assert np.mean(ratios) < 1.15, np.round(ratios, 2)

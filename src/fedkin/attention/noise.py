@@ -11,6 +11,7 @@ import numpy as np
 from fedkin.attention.constants import MIN_MEDIAN_COUNT, AdaptiveConstants
 from fedkin.attention.kernels import (
     Float64Array,
+    Indexes,
     compile_kernel,
     compute_dot,
     find_positive_median,
@@ -75,6 +76,8 @@ def estimate_noise(
         noises[index] = distance / 2 if is_overestimated else min(row["noise"], distance)
         group = 2 if distance > max_distance else int(_is_idle(row, distance, constants))
         grouped_noises[group, index], grouped_rates[group, index] = noises[index], row["training_rate"]
+    for index in _find_slow_members(table.rows, query, candidates, grouped_noises[0], constants, profile):
+        grouped_noises[0, index] = grouped_rates[0, index] = 0
     group = 0 if grouped_noises[0].any() else 1
     peer_noises = grouped_noises[group]
     precise_noise = _measure_precise_noise(
@@ -115,6 +118,39 @@ def estimate_noise(
 
 
 @compile_kernel
+def _find_slow_members(
+    rows: Profiles,
+    query: Query,
+    candidates: Candidates,
+    peer_noises: Float64Array,
+    constants: AdaptiveConstants,
+    profile: Profile,
+) -> Indexes:
+    """Return the indexes of the peers with far smaller updates, if they are of the client's own group.
+
+    Their noise is small because they train slowly or precisely, and says nothing about that of the others.
+    Without blends, they are nearer than the other peers, and have most of the client's model.
+    """
+    clients, distances, _ = candidates
+    peers = np.flatnonzero(peer_noises)
+    energies = np.array([estimate_update_energy(rows[index]) for index in clients[peers]])
+    is_slow = energies < constants.max_slow_update_ratio * distances[peers]
+    slow, active, min_rate = peers[is_slow], peers[~is_slow], constants.min_rate
+    if (
+        not (len(slow) and len(active))
+        or profile["trajectory"]["comparison_count"] < constants.min_kinship_count
+    ):
+        return slow[:0]
+    own = query.sketch + _get_unblending_factor(profile, min_rate) * profile["mean_update"].astype(np.float32)
+    max_distance = min(
+        constants.max_slow_distance_ratio * _compute_median_distance(rows, clients[active], own, min_rate),
+        constants.max_slow_energy_ratio * compute_dot(own, own),
+    )
+    # The rate 1 leaves the slow uploads as they are. Their own rate would amplify their noise.
+    return slow if _compute_median_distance(rows, clients[slow], own, 1.0) < max_distance else slow[:0]
+
+
+@compile_kernel
 def _measure_precise_noise(
     rows: Profiles,
     query: Query,
@@ -148,8 +184,8 @@ def _measure_precise_noise(
     own = query.sketch + _get_unblending_factor(profile, min_rate) * profile["mean_update"].astype(np.float32)
     peers = np.flatnonzero(peer_noises >= max_noise)
     nearest = clients[peers[find_smallest(distances[peers], _REFERENCE_COUNT)]]
-    references = np.array([_compute_unblended_distance(rows[index], own, min_rate) for index in nearest])
-    reference, ratio = find_positive_median(references), constants.unblended_distance_ratio
+    reference = _compute_median_distance(rows, nearest, own, min_rate)
+    ratio = constants.unblended_distance_ratio
     equidistant_noises, nearer_count = np.zeros(len(clients)), 0
     max_idle_rate = constants.max_idle_rate_ratio * get_probe_rate(profile, constants.min_rate)
     max_rounding = _MAX_ROUNDING_RATIO * compute_dot(query.sketch, query.sketch)
@@ -171,6 +207,14 @@ def _measure_precise_noise(
                 equidistant_noises[index] = noises[index]
     count = np.count_nonzero(equidistant_noises)
     return find_positive_median(equidistant_noises) if count >= min_count and count > nearer_count else 0.0
+
+
+@compile_kernel
+def _compute_median_distance(
+    rows: Profiles, clients: ClientIndexes, sketch: Sketch, min_rate: float
+) -> float:
+    distances = np.array([_compute_unblended_distance(rows[index], sketch, min_rate) for index in clients])
+    return find_positive_median(distances)
 
 
 @compile_kernel
