@@ -448,10 +448,24 @@ def test_prepended_export_of_the_same_days_replaces_the_one_from_noon_or_gets_a_
     check_total(path, evening_total, "--overlap replace")
 
 
-@pytest.mark.parametrize(("header", "values"), [("To pay", ("2.00", "1.00")), ("Bartender", ("Ann", "Bob"))])
+@pytest.mark.parametrize(
+    ("header", "values"),
+    [
+        ("To pay", ("2.00", "1.00")),
+        ("To pay", ("2", "1.50")),
+        ("To pay", ("EUR 2.00", "EUR 1.00")),
+        ("Bartender", ("Ann", "Bob")),
+    ],
+)
 def test_second_item_under_a_header_that_resembles_a_payment_is_no_copy(tmp_path, header, values):
     total = write_receipts(path := tmp_path / "sales.csv", header, values, 1)
     assert read_total(path, f"--copies lines=drop --count-unknown '{header}'") == total
+
+
+@pytest.mark.parametrize(("header", "value"), [("CardTender", "Visa"), ("Payment", "Voucher 10.00")])
+def test_line_under_a_second_payment_gets_a_question(tmp_path, header, value):
+    total = write_receipts(path := tmp_path / "sales.csv", header, ("Cash", value), 1)
+    assert check_answers(path) == [39, total]
 
 
 @pytest.mark.parametrize("repeats_day", [False, True])

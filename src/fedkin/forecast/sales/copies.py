@@ -16,7 +16,9 @@ from fedkin.forecast.sales.text_columns import match_pattern
 # With fewer different units and fewer different sales, every line of a day can occur twice by chance.
 MIN_DISTINCT_UNITS_COUNT, _MIN_DISTINCT_SALE_COUNT = 4, 20
 _MAX_TILL_COUNT = 10
-_PAYMENT_PATTERN = re.compile(r"pay|(?<![a-z])tender|zahl|paiement|pago|pagam|betaa?l", re.IGNORECASE)
+# A column of amounts can have placeholders such as "n/a" in its other cells.
+_MIN_AMOUNT_SHARE = 0.9
+_PAYMENT_PATTERN = re.compile(r"pay|(?<!bar)tender|zahl|paiement|pago|pagam|betaa?l", re.IGNORECASE)
 # Single sales can repeat fewer products of a day by chance, and leave fewer days without any repetition.
 _MIN_REPEATED_PRODUCT_COUNT, _MIN_PLAIN_DAY_SHARE = 5, 1 / 3
 _DAILY_TOTALS_DAY_SHARE = 2 / 3
@@ -212,7 +214,9 @@ def _find_joined_lines(lines: pl.DataFrame, header: str) -> pl.DataFrame:
     is_repeated = pl.col("key").is_in(lines.filter(~is_later)["key"].implode())
     later = lines.filter(is_later)
     joined = later.filter(is_repeated.all().over("receipt"))
-    is_amount = lines["value"].cast(pl.String).str.contains(r"\d[.,]\d").any()
+    text = lines["value"].cast(pl.String)
+    is_number = text.filter(text != "").str.contains(r"\d")
+    is_amount = text.str.contains(r"\d[.,]\d").any() and is_number.sum() > _MIN_AMOUNT_SHARE * len(is_number)
     if is_amount or not _PAYMENT_PATTERN.search(header):
         joined = joined.filter(pl.col("key").n_unique().over("receipt") == pl.col("line_count"))
         counts = [each.filter(pl.col("line_count") > 1)["receipt"].n_unique() for each in (joined, later)]
