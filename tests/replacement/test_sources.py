@@ -71,7 +71,9 @@ def test_late_first_sequence_does_not_hide_an_expired_model(cluster, name):
 
     sync_sequences(2)
     round_id = cluster.admin.get_phase(name).round_id
-    sync_sequences(1, 3, 4)
+    sync_sequences(1)
+    later_round_id = cluster.admin.get_phase(name).round_id
+    sync_sequences(3, 4)
     cluster.admin.update_settings(name, {"history_retention_s": 0})
     wait_until(lambda: is_lineage_expired(cluster, name, 2), "the lineage expires", 90)
     cluster.admin.update_settings(name, {"history_retention_s": 3600})
@@ -83,3 +85,10 @@ def test_late_first_sequence_does_not_hide_an_expired_model(cluster, name):
     replacement = cluster.admin.get_lineage(name, "store-0", version).replacement
     assert (replacement.source_version, replacement.is_initial, replacement.is_exact) == (0, True, False)
     assert cluster.admin.plan_rollback(name, to_round=round_id).client_count == 0
+
+    # That copy has the initial parameters, so it must not pass for the model at an expired point.
+    assert cluster.admin.plan_rollback(name, to_round=later_round_id).expired_ids == ["store-0"]
+    with pytest.raises(ExpiredError, match="store-0"):
+        cluster.admin.rollback_federation(name, confirm=name, to_round=later_round_id)
+    cluster.admin.rollback_federation(name, confirm=name, to_round=later_round_id, allow_expired=True)
+    assert cluster.admin.get_client_status(name, "store-0").version == version

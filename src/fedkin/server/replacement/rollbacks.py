@@ -196,7 +196,9 @@ class RollbackService:
         """The result has only the sources of the clients that get a new version."""
         point = await self._find_point(federation, target)
         found = await load_sources(self._context, federation, point, _select_clients(federation, target))
-        all_copies = (plan_copy(federation, source.client, source, found.uploads) for source in found.sources)
+        all_copies = await asyncio.to_thread(
+            list, (plan_copy(federation, source.client, source, found.uploads) for source in found.sources)
+        )
         copies = await asyncio.to_thread(
             list, (copy for copy in all_copies if not _is_current_rollback(copy))
         )
@@ -206,7 +208,8 @@ class RollbackService:
             len(sources),
             len(found.sources) - len(sources),
             [each.client.client_id for each in copies if not (each.is_exact or each.has_expired_input)],
-            [each.client.client_id for each in copies if each.has_expired_input],
+            # An earlier rollback with `allows_expired` has not restored the model at this point either.
+            [each.client.client_id for each in all_copies if each.has_expired_input],
         )
         inputs = {each.upload_id: each for copy in copies for each in copy.inputs}
         return plan, point, Sources(sources, inputs)
