@@ -259,3 +259,27 @@ def test_fit_refuses_an_exported_module_before_it_uploads(single_node, create_fe
         adapter.fit(lambda *_: None, lambda *_: 1.0, len(INPUTS))
     assert federation.get_status().highest_sequence == 0
     assert adapter.sync().receipt.sequence == 1
+
+
+class FrozenBackboneModule(torch.nn.Module):
+    """Its `train` skips the exported backbone, whose own `train` raises."""
+
+    def __init__(self):
+        super().__init__()
+        self.backbone = torch.export.export(torch.nn.Linear(4, 4), (INPUTS,)).module().requires_grad_(False)
+        self.head = torch.nn.Linear(4, 1)
+
+    def train(self, mode=True):
+        self.training = mode
+        self.head.train(mode)
+        return self
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_fit_accepts_an_exported_backbone_that_eval_skips(single_node, create_federation):
+    module = FrozenBackboneModule()
+    federation = create_federation(single_node, export_parameters(module))
+    adapter = TorchAdapter(federation.create_client(), module, keep_module=False)
+    adapter.fit(lambda *_: None, lambda *_: 1.0, len(INPUTS))
+    assert federation.get_status().highest_sequence == 1
+    assert module.training and module.head.training

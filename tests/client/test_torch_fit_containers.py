@@ -122,6 +122,40 @@ def test_cache_and_its_length_are_reset_together_beside_a_large_attribute(create
         assert program.fit_module().digest == expected.sync_module().digest
 
 
+class HistoryLayer(nn.Module):
+    """`total` is the sum of `history`, and the attributes exceed the limit of copied attributes."""
+
+    def __init__(self, initial_length, changes_buffer):
+        super().__init__()
+        self.trained, self.vocabulary = create_linear(), list(range(70_000))
+        self.history, self.total, self.changes_buffer = [1] * initial_length, initial_length, changes_buffer
+        self.register_buffer("step_count", torch.zeros(()), persistent=False)
+
+    def forward(self, inputs):
+        if self.training:
+            self.history.append(1)
+            self.total += 1
+            self.step_count.add_(self.changes_buffer)
+        return self.trained(inputs)
+
+
+LARGE_CONTAINER_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the total is reset with the buffer, but the large list is not"
+)
+
+
+@pytest.mark.parametrize(
+    ("initial_length", "changes_buffer"),
+    [(0, False), (0, True), (70_000, False), pytest.param(70_000, True, marks=LARGE_CONTAINER_MARK)],
+)
+def test_list_and_its_sum_agree_in_a_large_layer(create_program, initial_length, changes_buffer):  # noqa: F811
+    layer = HistoryLayer(initial_length, changes_buffer)
+    program = create_program(lambda: layer)
+    for _ in range(2):
+        program.fit_module()
+    assert layer.total == len(layer.history) > initial_length
+
+
 @pytest.mark.parametrize("schedules_each_step", [False, True])
 @pytest.mark.parametrize("name", SCHEDULERS)
 def test_scheduler_gives_the_uploads_of_sync(create_program, name, schedules_each_step):  # noqa: F811

@@ -1,7 +1,7 @@
 """Keeps the passes that `fit` does not upload from changing the module's modes and unsaved tensors."""
 
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import TypeAlias
 
 import torch
@@ -45,14 +45,13 @@ def preserve_modes(module: torch.nn.Module) -> Iterator[Modes]:
 
 
 def check_evaluation_mode(module: torch.nn.Module) -> None:
-    """Raise `ConfigurationError` if a graph of `module` refuses `eval()`, as those of `torch.export` do."""
-    for layer in module.modules():
-        if isinstance(layer, torch.fx.GraphModule):
-            try:
-                with preserve_modes(layer):
-                    layer.eval()
-            except NotImplementedError as error:
-                raise ConfigurationError(f"fit() needs module.eval(), so call sync(): {error}") from error
+    """Raise `ConfigurationError` if `module.eval()` reaches a graph of `torch.export`, which refuses it."""
+    if any(isinstance(layer, torch.fx.GraphModule) for layer in module.modules()):
+        try:
+            with preserve_modes(module):
+                module.eval()
+        except NotImplementedError as error:
+            raise ConfigurationError(f"fit() needs module.eval(), so call sync(): {error}") from error
 
 
 @contextmanager
@@ -128,7 +127,8 @@ class UnsavedState:
 class _LayerSnapshot:
     """Large attributes are left alone, and then so are the others, which may describe them.
 
-    So are the contents of objects other than containers, such as a context that other threads change.
+    If a buffer of such a layer has changed, it is reset with all but the contents of the large attributes.
+    Objects other than containers keep their contents, such as a context that other threads change.
     """
 
     def __init__(self, layer: torch.nn.Module, persistent_addresses: Collection[int]) -> None:
@@ -138,23 +138,40 @@ class _LayerSnapshot:
             for name, buffer in layer._buffers.items()
             if name in layer._non_persistent_buffers_set
         }
-        self._snapshots = [Snapshot((), persistent_addresses)]
-        self._snapshots[0].add_value(tuple(self._buffers.values()))
-        base_ids = {id(vars(layer).get(name)) for name in BASE_ATTRIBUTE_NAMES}
-        attributes = Snapshot(base_ids, persistent_addresses, MAX_COPIED_ATTRIBUTE_BYTES)
-        try:
-            attributes.add_value(vars(layer))
-        except OverflowError:
-            # The buffers are reset anyway, so the attributes that describe them get their earlier objects.
-            attributes = Snapshot(set(map(id, vars(layer).values())))
-            attributes.add_value(vars(layer) if self._buffers else None)
-        self._snapshots.append(attributes)
+        self._buffer_snapshot = Snapshot((), persistent_addresses)
+        self._buffer_snapshot.add_value(tuple(self._buffers.values()))
+        self._attribute_snapshots = _copy_small_values(layer, [vars(layer)], persistent_addresses)
+        self._is_large = not self._attribute_snapshots
+        if self._is_large and self._buffers:
+            bindings = Snapshot(set(map(id, vars(layer).values())))
+            bindings.add_value(vars(layer))
+            contents = _copy_small_values(layer, list(vars(layer).values()), persistent_addresses)
+            self._attribute_snapshots = [bindings, *contents]
 
     def restore_values(self) -> None:
+        if self._is_large and not self._has_changed_buffer():
+            return
         for name, original in self._buffers.items():
             self._layer._buffers[name] = original
-        for snapshot in self._snapshots:
+        for snapshot in (self._buffer_snapshot, *self._attribute_snapshots):
             snapshot.restore_values()
+
+    def _has_changed_buffer(self) -> bool:
+        is_rebound = any(self._layer._buffers.get(name) is not each for name, each in self._buffers.items())
+        return is_rebound or self._buffer_snapshot.has_changed_tensor()
+
+
+def _copy_small_values(
+    layer: torch.nn.Module, values: list[object], persistent_addresses: Collection[int]
+) -> list[Snapshot]:
+    """Return a snapshot for each of `values` that does not exceed `MAX_COPIED_ATTRIBUTE_BYTES`."""
+    base_ids, snapshots = {id(vars(layer).get(name)) for name in BASE_ATTRIBUTE_NAMES}, []
+    for value in values:
+        with suppress(OverflowError):
+            snapshot = Snapshot(base_ids, persistent_addresses, MAX_COPIED_ATTRIBUTE_BYTES)
+            snapshot.add_value(value)
+            snapshots.append(snapshot)
+    return snapshots
 
 
 def _has_mode_code(layer: torch.nn.Module) -> bool:

@@ -74,6 +74,12 @@ class Snapshot:
                 deque.clear(target)
                 deque.extend(target, content)
 
+    def has_changed_tensor(self) -> bool:
+        return any(
+            isinstance(target, torch.Tensor) and not _is_unchanged(target, content)
+            for target, content in self._contents
+        )
+
     def _reserve_bytes(self, size_bytes: int) -> None:
         self._remaining_bytes -= size_bytes
         if self._remaining_bytes < 0:
@@ -112,12 +118,22 @@ def _restore_dict(target: dict[Any, Any], content: dict[Any, Any]) -> None:
         dict_type.__setitem__(target, key, member)
 
 
+def _has_dense_layout(tensor: torch.Tensor, values: torch.Tensor) -> bool:
+    """Whether `tensor` is dense, with the shape and dtype of `values`."""
+    return is_readable(tensor) and (tensor.shape, tensor.dtype) == (values.shape, values.dtype)
+
+
+def _is_unchanged(tensor: torch.Tensor, values: torch.Tensor) -> bool:
+    return tensor.is_meta or (
+        _has_dense_layout(tensor, values) and has_equal_bits(tensor, values.to(tensor.device))
+    )
+
+
 def _restore_tensor(tensor: torch.Tensor, values: torch.Tensor) -> None:
     """Keep the storage if possible, since other tensors may share it. An unchanged one may be read-only."""
-    is_dense = is_readable(tensor) and (tensor.shape, tensor.dtype) == (values.shape, values.dtype)
-    if tensor.is_meta or (is_dense and has_equal_bits(tensor, values.to(tensor.device))):
+    if _is_unchanged(tensor, values):
         return
-    if is_dense and 0 not in tensor.stride():
+    if _has_dense_layout(tensor, values) and 0 not in tensor.stride():
         with torch.inference_mode(tensor.is_inference()):
             tensor.data.copy_(values)
     else:
