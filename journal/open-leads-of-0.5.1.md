@@ -29,6 +29,7 @@ Paths are under `src/fedkin/`.
 | `resume` does not tell two copies of the same disks apart, so it misses the other's later uploads | Read |
 | A move's source that is deleted in the seconds after an outage of the archive deletes its backup before the destination has one | Read |
 | A rehearsal in a move's source ends the real redirect | Read |
+| In `int8`, `extend --accept-missing` leaves that shape's clients refused until they empty their state directories | Seen |
 | `federation delete` in a former owner does not say that the real federation still serves | Seen |
 | `restore` of a 0.4.0 backup from before a `suspend` and `resume` calls the cluster's own erasures another cluster's | Seen |
 | An erasure reaches neither an unfinished move's import nor an unresumed or fenced copy, and no message says so | Read |
@@ -67,6 +68,7 @@ Paths are under `src/fedkin/`.
 |---|---|
 | For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0, [at a lower pinball loss](bugs/quantiles-repeat-past-bias.md) | Seen |
 | On a public bakery's sales, last week's sales beat the agent over 12 weeks (22.9 against 25.9). That gap is not explained | Seen |
+| A young store's cycle of four weeks is ordered lower than before its rise stopped counting as growth: 4,172 against 5,271, for a demand of 11,200 | Seen |
 | In a file that is sorted by product, an unreadable date on a product's oldest row counts as the previous product's latest day, so the file is refused. 0.5.0 reads it | Seen |
 | A product's own yearly peak of 2 or 12 days is hardly forecast from three earlier years. 0.5.0 does the same | Seen |
 | A product with `promotion` in every row, at a constant price, gets 132 for 210. 0.5.0 does the same | Seen |

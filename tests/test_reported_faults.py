@@ -84,7 +84,7 @@ def test_scale_of_the_parameters_changes_no_weight(single_node, create_federatio
     assert_same_weights(sync_scaled_fleet(1000.0), expected_models)
 
 
-def test_batch_norm_buffers_and_counters(single_node, create_federation):
+def test_batch_norm_buffers_and_counters(cluster, single_node, create_federation):
     def create_tensors(weights, counter):
         return {
             "w": weights,
@@ -92,15 +92,16 @@ def test_batch_norm_buffers_and_counters(single_node, create_federation):
             "num_batches_tracked": np.array(counter, np.int64),
         }
 
-    def sync_counting_fleet(counters):
-        federation = create_federation(single_node, create_tensors(np.ones(1000, np.float32), 0))
+    def sync_counting_fleet(nodes, counters):
+        federation = create_federation(nodes, create_tensors(np.ones(1000, np.float32), 0))
         uploads = map(create_tensors, create_fleet_weights().values(), counters)
         return sync_fleet(federation, dict(zip(CLIENT_IDS, uploads, strict=True)))
 
     counters = [2**62 + 1 if index < 5 else index for index in range(10)]
-    models = sync_counting_fleet(counters)
-    assert_same_weights(models, sync_counting_fleet([0] * 10))
-    for model, counter in zip(models.values(), counters, strict=True):
+    models = sync_counting_fleet(single_node, counters)
+    assert_same_weights(models, sync_counting_fleet(single_node, [0] * 10))
+    all_models = [*models.values(), *sync_counting_fleet(cluster, counters).values()]
+    for model, counter in zip(all_models, 2 * counters, strict=True):
         assert model.parameters["num_batches_tracked"] == counter
         assert model.parameters["num_batches_tracked"].dtype == np.int64
         assert model.parameters["running_var"].dtype == ml_dtypes.bfloat16

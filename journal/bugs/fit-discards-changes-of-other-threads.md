@@ -12,5 +12,6 @@
 make the same object count as shared in one call and not in the next.
 
 **Still open.** Validation advances a counter in such an object, and a list that is directly an attribute of a layer is reset also if another thread has appended to it. Python does not record which thread has changed a list.
+A second reader (a model) does not consider that undecidable: binding the attribute to a copy during the passes that are not uploaded should fix a part of it. That is untried.
 
 **Test.** `test_rows_that_another_thread_appends_during_fit_are_kept`. Its other case, and `test_attribute_of_a_layer_gives_the_uploads_of_sync[object]`, are expected failures.

@@ -7,7 +7,7 @@ import time
 import zlib
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
@@ -176,9 +176,10 @@ def test_suspended_copy_refuses_the_training_of_a_cluster_that_served_meanwhile(
             first.admin.rollback_federation("chain", confirm="chain", to=time.time())
         elif cause == "erasure":
             credentials = first.admin.generate_credentials("chain", "store")
-            with suppress(ConflictError):  # Both are applied here, and report the other owner.
+            with suppress(ConflictError):  # It is applied here, and reports the other owner.
                 first.admin.erase_client("chain", "store", confirm="store")
-            with suppress(ConflictError):
+            # The library refuses a readmission in a former owner, but the node applies it.
+            with patch.object(first.admin, "_check_no_other_owner"):
                 first.admin.register_credentials("chain", [credentials], replace=True)
             client = RawClient(first, credentials.token, client.prefix)
         resume_federation(first, "chain", "--accept-missing", *["--discard-training"] * (cause == "discard"))
