@@ -13,3 +13,6 @@
 **Cost.** The destination must be finalized first.
 
 **Tests.** `test_cluster_that_would_drop_the_seed_refuses_the_import` and `test_backup_by_the_command_of_the_previous_release_keeps_the_seed` in `tests/access/test_sketch_seed.py`.
+
+**Open,** found by an independent tester (a model) who read this fix. `restore --from-archive` through a node of 0.5.0 still drops the seed, since the command does not read the archive. After the upgrade, a restore of that cluster's own backup is refused until `cluster finalize`.
+The strict xfail is `test_previous_release_does_not_restore_a_continuous_backup_without_its_seed`.

@@ -17,3 +17,13 @@ Rolled-back disks are not refused, since the cluster's own later backup has thei
 **Two more triggers,** found by an independent tester (a model) who ran an operator's procedures. The check depended on how the copy had lost its chain, so it missed an owner that was suspended by command, and a move's source.
 It now applies to every copy whose continuous backup has ended. In a move's source, an upload that the restored backup has does not count, so the destination's backup passes.
 `cluster status` names such uploads of a suspended copy too, and exits with 5. Neither counts an upload that a backup file has. The second test is `test_restore_in_the_source_of_a_move_deletes_no_upload_that_only_it_has`.
+
+**Open,** found by an independent tester (a model) who read this fix. Each has a strict xfail in `tests/transfer/test_switchovers.py`.
+
+| Bug | Cause | Attempt, not kept |
+|---|---|---|
+| A regression: older copies of the disks refuse the restore although the successor has their uploads, and `cluster status` names those. `federation backup` ends both | The copies lack the later manifests of their originals | Looking the sequence up in the successor's client rows would delete an upload whose sequence a client has used again. `RestoreMark.sequence` does not tell, since each `suspend` resets it. The check needs the upload's receipt from the backup |
+| After a rollback of models, the restore deletes the rolled-back uploads that only this copy has | The check reads the column `upload`, which the rollback sets back | With `find_last_uploads` it was refused, but `federation backup` did not end the refusal: a suspended copy's file has the time of its restore point, which ignores those uploads too |
+
+**Slow status,** from the same tester. While the archive did not answer, `cluster status` waited 15 s for each suspended former owner. It now stops after the first such plan if a node reports the outage.
+It still requests one, because a node's error outlasts an outage. The test is `test_status_waits_for_one_plan_during_an_outage_of_the_archive`.

@@ -17,3 +17,4 @@
 | `extend` accepted the right tensors with other initial values, after which `resume` was refused for good | The command compares the digest too. Plain HTTP still does not. The first version had no `--accept-missing`, which an existing test showed to be needed if the file is lost | `test_missing_extension_is_repeated_only_with_its_values` |
 | `extend` failed once if it had to add a client with a partition, which raises the generation that it had read | It reads the generation afterwards | The same |
 | `rotate`, `revoke` and `erase` did not know a client that was enrolled after the backup | They repeat its enrollment first, as a change of partition does | `test_client_that_the_backup_lacks_can_be_changed_before_the_resumption` |
+| After `extend --accept-missing`, the next missing extension was refused, since the first still counted as missing. Another independent tester (a model) found this regression | The command skips those whose tensors the copy has. The later digests differ too, so each needs the option | `test_extension_can_be_repeated_after_one_whose_values_are_lost` |

@@ -14,4 +14,8 @@ That copy then [protects its uploads](replace-deletes-uploads-of-fenced-owner.md
 **Test.** `test_owner_can_be_stopped_once_its_suspension_has_returned` in `tests/transfer/test_outdated_copies.py`.
 
 **Bugs in this fix,** found by an independent tester (a model) who read it. The wait never ended if the nodes' errors did not name the federation, as for a token of one federation or beyond four failing ones. Any backup's error now ends it after 15 s, with the warning.
-It was also silent if the backup was incomplete, or if the cluster had no chain yet. Both only get the warning, so those uploads still need a file. `test_suspension_warns_if_its_backup_lacks_uploads` checks the three on given statuses.
+It was also silent if the backup was incomplete, or if the cluster had no chain yet. `test_suspension_warns_if_its_backup_lacks_uploads` checks the three warnings on given statuses.
+It now waits for an incomplete backup too (`test_suspension_waits_until_the_backup_has_the_old_uploads`), which lasts as long as the old uploads take to copy. It only warns while the federation's own backfill is pending, since that may be interrupted.
+
+**Open.** A federation that has arrived during an outage, and is suspended before its end, gets no backup, because only a serving federation claims a chain. The first `suspend` warns, and the uploads need a file.
+A fix changes the replicated `needs_chain`. The strict xfail is `test_suspension_backs_up_a_federation_that_has_arrived_during_an_outage`.

@@ -100,3 +100,23 @@ def test_lost_extension_is_repeated_only_with_its_tensors_and_values(
             admin.resume_federation(name, **options)
         admin.resume_federation(name, **options, accept_missing=True)
         assert [len(each.get_model().parameters["rows"]) for each in (earlier, later)] == [4, 6]
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_extension_can_be_repeated_after_one_whose_values_are_lost(create_federation, tmp_path, has_archive):
+    with LocalCluster(1, archive=tmp_path / "archive" if has_archive else None) as cluster:
+        admin, name = cluster.admin, create_federation(cluster, {"rows": np.zeros(4, np.float32)}).name
+        back_up_federation(admin, name, path := tmp_path / "backup")
+        clients = []
+        for size in 6, 8:
+            admin.extend_federation(name, {"rows": np.zeros(size, np.float32)})
+            clients.append(cluster.create_client(name, f"size-{size}"))
+        admin.delete_federation(name, confirm=name)
+        run_command(cluster, "federation", "restore", str(path))
+        admin.extend_federation(name, {"rows": np.ones(6, np.float32)}, accept_missing=True)
+        with pytest.raises(ConflictError, match=r"extension to rows \[8\]"):
+            admin.extend_federation(name, {"rows": np.zeros(7, np.float32)}, accept_missing=True)
+        admin.extend_federation(name, {"rows": np.zeros(8, np.float32)}, accept_missing=True)
+        options = {"undelete": True, "trust_credentials": True, "keep_training": True, "accept_missing": True}
+        admin.resume_federation(name, confirm=name, **options)
+        assert [len(each.get_model().parameters["rows"]) for each in clients] == [6, 8]

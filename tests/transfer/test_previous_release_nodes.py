@@ -7,8 +7,10 @@ import pytest
 from faults.next_release import get_release_path
 from faults.previous_release import PREVIOUS_RELEASE_OFFSET, has_previous_release, install_previous_release
 from faults.runner import LAUNCHER
+from fedkin.client import transfer
 from fedkin.ledger.archive_state import Chain
 from fedkin.protocol.archive import BackupProgress
+from fedkin.protocol.errors import ConflictError
 from fedkin.server.archive.backup_lag import BackupLags
 from fedkin.testing import LocalCluster
 from tests.archive.clusters import create_federation, get_read_status
@@ -69,3 +71,36 @@ def test_resumption_before_the_finalization_keeps_the_training_of_a_readmitted_c
         assert status in (200, 409)
         if status == 409:
             pytest.fail("the training from after the erasure is refused")
+
+
+@pytest.mark.skipif(not has_previous_release(), reason="the repository lacks the previous release")
+@mark_open("the command does not read the archive, and a node of release 0.5.0 knows no seed")
+def test_previous_release_does_not_restore_a_continuous_backup_without_its_seed(tmp_path):
+    install_previous_release()
+    with LocalCluster(1, archive=tmp_path / "archive", node_settings=SETTINGS) as source:
+        create_federation(source)
+        wait_for_backup(source)
+    target = LocalCluster(1, archive=tmp_path / "archive", node_command=LAUNCHER)
+    get_release_path(target.configs[0]).write_text(str(PREVIOUS_RELEASE_OFFSET))
+    with target, pytest.raises(ConflictError, match="cluster finalize"):
+        transfer.restore_from_archive(target.admin, "chain")
+
+
+@pytest.mark.skipif(not has_previous_release(), reason="the repository lacks the previous release")
+@mark_open("a node of release 0.5.0 does not record which settings a request names")
+def test_resumption_keeps_a_setting_that_the_previous_release_has_set_to_the_value_of_the_backup(tmp_path):
+    install_previous_release()
+    cluster = LocalCluster(1, node_command=LAUNCHER)
+    (release_path := get_release_path(cluster.configs[0])).write_text(str(PREVIOUS_RELEASE_OFFSET))
+    with cluster:
+        create_federation(cluster)
+        count = cluster.admin.get_federation("chain").settings.neighbor_count
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        cluster.admin.update_settings("chain", {"neighbor_count": count + 1})
+        transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+        cluster.admin.update_settings("chain", {"neighbor_count": count})
+        release_path.write_text("0")
+        restart_nodes(cluster)
+        run_command(cluster, *RESUME, "--take-over", "--keep-training")
+        if cluster.admin.get_federation("chain").settings.neighbor_count != count:
+            pytest.fail("the resumption has overridden neighbor_count")

@@ -70,6 +70,8 @@ def _report_unarchived_uploads(admin: AdminClient, status: ClusterStatus) -> boo
             if (plan := admin.get_take_over_plan(name, checks_owner=False)).unarchived_sequences:
                 click.echo(f"TAKEN OVER: {name}. {describe_unarchived_uploads(plan)}", err=True)
                 has_uploads = True
+            elif plan.chain_state == "unreachable" and status.archive and status.archive.errors:
+                break  # Each further plan would wait for the same timeout.
     return has_uploads
 
 

@@ -191,7 +191,8 @@ class AdminApi:
         started_at = working_at = time.monotonic()
         while True:
             elapsed_s = time.monotonic() - started_at
-            if (archive_state := self.get_phase(name).archive_state) not in ("archived", "pending"):
+            status = self.get_phase(name)
+            if (archive_state := status.archive_state) not in ("archived", "pending"):
                 return (
                     "this cluster does not write it" if was_pending and archive_state == "unowned" else None
                 )
@@ -200,7 +201,10 @@ class AdminApi:
             if archive.errors:
                 return next(iter(archive.errors.values()))
             if archive.backup_lags_s.get(name, 0.0) <= elapsed_s:
-                return "it is incomplete" if name in archive.incomplete_backups else None
+                if name not in archive.incomplete_backups:
+                    return None
+                if status.backfill:  # Only the repetition of an interrupted move or restore may end it.
+                    return "it is incomplete until the backfill has ended"
             # A node names only a few federations in its errors, and none to a token of one federation.
             if not (errors := archive.list_backup_errors(name) or list(archive.backup_errors.values())):
                 working_at = time.monotonic()

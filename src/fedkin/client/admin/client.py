@@ -24,6 +24,7 @@ from fedkin.protocol.admin import (
     CredentialsUpdate,
 )
 from fedkin.protocol.errors import (
+    ConflictError,
     FedkinError,
     InvalidRequestError,
     NotFoundError,
@@ -95,6 +96,15 @@ class AdminClient(TokenApi, ReplacementApi):
         else:
             message = dict(settings)
         status = self.wait_for_import(name)
+        if status.phase == "suspended" and status.has_served and status.archive_state == "unowned":
+            # `resume` would keep a value that this request only restates, over the owner's later changes.
+            values = {"client_sizes": {}} | msgspec.to_builtins(status.settings or {})
+            has_unchanged_value = any(values.get(key) == value for key, value in message.items())
+            if has_unchanged_value and self.get_take_over_plan(name, checks_owner=True).is_owner_running:
+                raise ConflictError(
+                    f"the settings of federation {name!r} are unchanged, because another cluster owns it: "
+                    "repeat the command with that cluster's admin file"
+                )
         path = add_query(
             f"{get_path(name)}/settings", history_id=status.history_id, generation=status.settings_generation
         )

@@ -61,9 +61,12 @@ class SuspendedCopy:
         No extension can be undone, and a client starts in the shape that was the newest at its enrollment.
         """
         missing, info = self.find_missing_changes(), self.admin.get_federation(self.name)
-        if not (missing.extensions and (summary := summarize_extension(info.tensors, schema.tensors))):
+        # One that was repeated with other values stays in `missing.extensions`.
+        present_summaries = {each.summary for each in missing.status.extensions}
+        pending = [each for each in missing.extensions if each.summary not in present_summaries]
+        if not (pending and (summary := summarize_extension(info.tensors, schema.tensors))):
             return
-        if summary != (extension := missing.extensions[0]).summary:
+        if summary != (extension := pending[0]).summary:
             raise ConflictError(
                 f"federation {self.name!r} was not extended to {summary}, because its clients use the "
                 f"extension to {extension.summary}, which the backup lacks: repeat that one first. For a "
@@ -75,8 +78,8 @@ class SuspendedCopy:
         if not accepts_missing and compute_digest(schema.pack(values)) != extension.initial_digest:
             raise ConflictError(
                 f"federation {self.name!r} was not extended to {summary}, because the extension that its "
-                "clients use has other initial values: repeat it with the same file. If that is lost, pass "
-                "--accept-missing here and to 'resume'"
+                "clients use has other initial values: repeat it with the same file. If that or an earlier "
+                "one is lost, pass --accept-missing here and to 'resume'"
             )
         absent_states = self._list_absent_clients(missing)
         self._add_clients(missing, absent_states[: max(0, extension.client_count - info.client_count)])
