@@ -26,7 +26,11 @@ from tests.archive.clusters import kill_nodes, resume_federation
 from tests.archive.faulty_node import KINDS
 from tests.archive.test_continuous_backup import wait_for_backfill, wait_for_backup
 from tests.archive.test_sparse_upload_ids import SMALL_LIMITS, create_limited_cluster
-from tests.archive.test_successive_backups import count_backups, wait_for_incomplete_backup
+from tests.archive.test_successive_backups import (
+    count_backups,
+    suspend_without_backup_wait,
+    wait_for_incomplete_backup,
+)
 from tests.http.raw_client import create_parameters
 from tests.transfer import commands
 
@@ -156,7 +160,7 @@ def test_losses_during_incomplete_backups_with_a_flaky_archive_cost_no_row(tmp_p
                     erase_client(cluster, fleet, "def"[site_index])
                 elif action == "resume":
                     wait_for_incomplete_backup(cluster)
-                    cluster.admin.suspend_federation("chain")
+                    suspend_without_backup_wait(cluster)
                     commands.resume_federation(cluster, "chain")
             wait_for_incomplete_backup(cluster)
             kill_nodes(cluster)

@@ -66,6 +66,11 @@ def wait_for_incomplete_backup(cluster):
     wait_until(is_current, "the backup has the latest uploads")
 
 
+def suspend_without_backup_wait(cluster):
+    """`suspend_federation` would wait for the stalled backup."""
+    cluster.admin.change_phase("chain", cluster.admin.get_phase("chain").create_change("suspended"))
+
+
 def count_backups(archive):
     return len({path.parent for path in list_objects(archive, "manifest")})
 
@@ -83,7 +88,7 @@ def test_old_history_survives_losses_and_resumes_during_incomplete_backups(tmp_p
             if sequence == SYNC_COUNT + 1:
                 cluster.admin.erase_client("chain", erased.client_id, confirm=erased.client_id)
                 wait_for_incomplete_backup(cluster)
-                cluster.admin.suspend_federation("chain")
+                suspend_without_backup_wait(cluster)
                 resume_federation(cluster, "chain")
             sync_until_done(open_client(cluster, clients[0]), sequence)
             wait_for_incomplete_backup(cluster)
