@@ -29,6 +29,10 @@ Paths are under `src/fedkin/`.
 | `resume` does not tell two copies of the same disks apart, so it misses the other's later uploads | Read |
 | A move's source that is deleted in the seconds after an outage of the archive deletes its backup before the destination has one | Read |
 | A rehearsal in a move's source ends the real redirect | Read |
+| Over plain HTTP, or while the successor is down, a restated setting in a former owner outranks the successor's later change | Read |
+| After `extend --accept-missing`, a client that the backup lacks cannot be rotated, revoked or erased until `resume` | Read |
+| `suspend` has no time limit if a backup stays incomplete without any error | Read |
+| A rollback with `--allow-expired` to an earlier expired point can keep the model of an earlier exact rollback, and report that all clients are rolled back | Read |
 | In `int8`, `extend --accept-missing` leaves that shape's clients refused until they empty their state directories | Seen |
 | `federation delete` in a former owner does not say that the real federation still serves | Seen |
 | `restore` of a 0.4.0 backup from before a `suspend` and `resume` calls the cluster's own erasures another cluster's | Seen |
@@ -47,6 +51,7 @@ Paths are under `src/fedkin/`.
 | Lead | Evidence |
 |---|---|
 | An older copy of a state directory reuses sequences after a restore. It could jump to `sequence_floor`, and state its own sequence for the report | Read |
+| After an erasure, an adapter raises `UnavailableError` without a quorum until its next sync | Read |
 | On a link that is known to be slow, nothing is probed before 1.5 times the body's transit time, so a frozen node can cost over ten times `timeout_s`. If the probe of the quorum times out, the model is downloaded twice | Read |
 | A client that was alone may lose its own embedding rows when it first gets neighbors | Read |
 | With the module as an argument, the conversions could omit all counters and keep `num_batches_tracked` loadable | Read |
@@ -68,6 +73,7 @@ Paths are under `src/fedkin/`.
 |---|---|
 | For stationary lumpy demand, `units_95` covers 92%, against 93 to 94% in 0.5.0, [at a lower pinball loss](bugs/quantiles-repeat-past-bias.md) | Seen |
 | On a public bakery's sales, last week's sales beat the agent over 12 weeks (22.9 against 25.9). That gap is not explained | Seen |
+| In weekly sales, the running week's unflagged special prices all later weeks. After one store-wide promotion week in 100 days, the next is forecast 42% too high. 0.5.0 does both | Seen |
 | A young store's cycle of four weeks is ordered lower than before its rise stopped counting as growth: 4,172 against 5,271, for a demand of 11,200 | Seen |
 | In a file that is sorted by product, an unreadable date on a product's oldest row counts as the previous product's latest day, so the file is refused. 0.5.0 reads it | Seen |
 | A product's own yearly peak of 2 or 12 days is hardly forecast from three earlier years. 0.5.0 does the same | Seen |
