@@ -54,7 +54,7 @@ def test_state_is_restored_and_each_change_of_behavior_raises(released_state):
             assert_state(module, expected)
 
 
-@pytest.mark.parametrize("release", ["0.5.0"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.5.1"])
 def test_state_is_restored(released_state):
     client, expected = released_state
     for keep_module in (None, False):

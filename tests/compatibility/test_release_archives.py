@@ -29,7 +29,7 @@ from tests.transfer.commands import run_command
 
 CHANGE_LOG_RELEASES = ["0.2.0", "0.3.0", "9cf71ff", "6ea3d8a", "1bf1886", "0.4.0"]
 """The hashes are the commits that wrote versions 4 to 6 of the log, the ledger and the peer protocol."""
-RELEASES = [*CHANGE_LOG_RELEASES, "0.5.0"]
+RELEASES = [*CHANGE_LOG_RELEASES, "0.5.0", "0.5.1"]
 # The values are below 1.1, and a step of the encoding int8 is at most 1/64 of that.
 TOLERANCES = {"float32": 0, "int8": 1.1 / 64}
 
@@ -133,7 +133,11 @@ def test_cluster_and_state_directories_open_whole(directory, syncs):
 
 def test_backups_restore_with_the_later_revocation(release, directory, syncs):
     has_change_log = release in CHANGE_LOG_RELEASES
-    with LocalCluster(1, **{} if has_change_log else {"archive": directory / "archive"}) as cluster:
+    # The resumption asks the archived addresses, at which another test runs the owner.
+    with (
+        lock_fixed_ports("release"),
+        LocalCluster(1, **{} if has_change_log else {"archive": directory / "archive"}) as cluster,
+    ):
         if has_change_log:
             shutil.copy(directory / "admin.changes.jsonl", cluster.directory)
         for federation in ENCODINGS:

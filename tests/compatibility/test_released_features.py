@@ -33,7 +33,7 @@ from tests.compatibility.write_feature_fixture import (
 )
 from tests.transfer.commands import resume_federation, run_command
 
-RELEASES = ["0.5.0"]
+RELEASES = ["0.5.0", "0.5.1"]
 
 
 @pytest.fixture(params=RELEASES)

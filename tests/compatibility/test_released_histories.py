@@ -138,6 +138,8 @@ def check_cluster(cluster, histories, syncing_id):
         ("0.4.0", 9, "wiped"),
         ("0.5.0", 1, "none"),
         ("0.5.0", 9, "wiped"),
+        ("0.5.1", 1, "none"),
+        ("0.5.1", 9, "wiped"),
     ],
 )
 def test_released_history_opens_whole(cluster, histories, node_count, fault):
