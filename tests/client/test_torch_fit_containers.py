@@ -2,8 +2,10 @@
 
 import collections
 import dataclasses
+import functools
 import subprocess
 import sys
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -78,7 +80,19 @@ def advance_mirrored(mirrored, is_training):
     return getattr(mirrored, "steps", 0) + len(vars(mirrored))
 
 
+def create_linked_list():
+    return functools.reduce(lambda node, _: {"next": node}, range(2 * sys.getrecursionlimit()), {})
+
+
+def create_nested_tensor():
+    with warnings.catch_warnings(action="ignore"):
+        return torch.nested.nested_tensor([torch.ones(2), torch.ones(3)])
+
+
 STATES = {
+    "linked_list": (create_linked_list, lambda *_: 0),
+    "nested_tensor": (create_nested_tensor, lambda *_: 0),
+    "lazy_tensor": (lambda: [nn.UninitializedBuffer()], lambda *_: 0),
     "mirrored": (MirroredDict, advance_mirrored),
     "counter": (lambda: collections.Counter(steps=1), advance_counter),
     "order": (lambda: collections.OrderedDict.fromkeys(range(1009)), rotate_keys),
@@ -168,7 +182,17 @@ def test_scheduler_gives_the_uploads_of_sync(create_program, name, schedules_eac
 
 
 @pytest.mark.parametrize(
-    "name", ["counter", "mirrored", "order", "immutable", pytest.param("object", marks=OBJECT_MARK)]
+    "name",
+    [
+        "counter",
+        "mirrored",
+        "order",
+        "immutable",
+        "linked_list",
+        "nested_tensor",
+        "lazy_tensor",
+        pytest.param("object", marks=OBJECT_MARK),
+    ],
 )
 def test_attribute_of_a_layer_gives_the_uploads_of_sync(create_program, name):  # noqa: F811
     program, expected = (create_program(lambda: StatefulLayer(*STATES[name])) for _ in range(2))

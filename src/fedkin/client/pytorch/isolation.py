@@ -1,5 +1,6 @@
 """Keeps the passes that `fit` does not upload from changing the module's modes and unsaved tensors."""
 
+import inspect
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeAlias
@@ -28,9 +29,15 @@ def list_modes(module: torch.nn.Module) -> Modes:
 
 
 def set_modes(modes: Modes) -> None:
+    """A program calls `eval()` on the outermost layer in evaluation mode, which calls `train(False)`."""
+    inner_ids = {id(child) for layer, is_training in modes if not is_training for child in layer.children()}
     for layer, is_training in modes:
         if layer.training != is_training:
-            layer.train(is_training)
+            with suppress(NotImplementedError):  # From a graph of `torch.export`, whose mode is constant.
+                if is_training or id(layer) in inner_ids:
+                    _call_train(layer, is_training)
+                else:
+                    layer.eval()
             layer.training = is_training
 
 
@@ -63,7 +70,7 @@ def leave_evaluation_mode(module: torch.nn.Module) -> Iterator[Modes]:
     with preserve_modes(module) as modes:
         for layer, _ in modes:
             if not layer.training and _has_mode_code(layer):
-                layer.train(True)
+                _call_train(layer, True)
         yield modes
 
 
@@ -172,6 +179,14 @@ def _copy_small_values(
             snapshot.add_value(value)
             snapshots.append(snapshot)
     return snapshots
+
+
+def _call_train(layer: torch.nn.Module, is_training: bool) -> None:
+    """An override of `train` without the parameter `mode` has one of `eval` beside it."""
+    if inspect.signature(layer.train).parameters:
+        layer.train(is_training)
+    else:
+        (layer.train if is_training else layer.eval)()
 
 
 def _has_mode_code(layer: torch.nn.Module) -> bool:

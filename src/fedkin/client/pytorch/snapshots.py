@@ -32,11 +32,16 @@ class Snapshot:
 
     def add_value(self, value: Any, includes_object: Callable[[object], bool] = lambda _: False) -> None:
         """Copy `value` and its members. Raises `OverflowError` beyond `max_bytes`."""
-        if id(value) in self._visited_ids:
-            return
-        self._visited_ids.add(id(value))
+        pending_values = [value]
+        while pending_values:
+            if id(value := pending_values.pop()) not in self._visited_ids:
+                self._visited_ids.add(id(value))
+                pending_values += reversed(self._copy_content(value, includes_object))
+
+    def _copy_content(self, value: Any, includes_object: Callable[[object], bool]) -> list[Any]:
+        """Return the members of `value`."""
         members: Collection[Any] = ()
-        if isinstance(value, torch.Tensor):
+        if isinstance(value, torch.Tensor) and not torch.nn.parameter.is_lazy(value):
             if not (is_readable(value) and value.untyped_storage().data_ptr() in self._excluded_addresses):
                 self._reserve_bytes(value.numel() * value.element_size())
                 self._contents.append((value, value.detach().clone()))
@@ -53,8 +58,7 @@ class Snapshot:
         elif not callable(value) and hasattr(value, "__dict__") and includes_object(value):
             members = [vars(value)]
         self._reserve_bytes(_MEMBER_SIZE_BYTES * len(members))
-        for member in members:
-            self.add_value(member, includes_object)
+        return list(members)
 
     def restore_values(self) -> None:
         """Uses the methods of the built-in types: a subclass may forbid them, and `Counter.update` adds."""

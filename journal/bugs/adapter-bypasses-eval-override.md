@@ -1,0 +1,15 @@
+# `TorchAdapter` bypassed a module's own `eval()`
+
+**Found by** an independent tester (a model) of the clients. Release 0.5.0 does not have it.
+
+**Symptom.** A module that turns dropout off in its `eval()` predicted with dropout after `sync` or `fit`. One whose `train` has no parameter raised `TypeError`.
+
+**Cause.** The [fix for loralib](fit-corrupts-frozen-backbone.md) leaves evaluation mode for every layer that overrides `train` or `eval`, and returned only with `train(False)`.
+
+**Fix.** `set_modes` repeats the program's calls: `eval()` on the outermost layer in evaluation mode, and `train(False)` below it, as torch does. An override without a parameter gets none.
+
+**Rejected.** The tester proposed `eval()` on every layer that overrides it, and `train()` without an argument. The first calls code that the parent's `eval()` never reaches, and the second fails for `train(self, mode)`. Both have a test case.
+
+**Limit.** If a program calls `eval()` on a parent and then on its child, only the first is repeated.
+
+**Test.** `test_call_keeps_the_evaluation_mode`.

@@ -1,0 +1,88 @@
+"""The adapter changes modes by the calls that the program has used, and returns to the program's modes."""
+
+import pytest
+
+from fedkin import ConfigurationError
+from tests.client.test_torch_fit_isolation import INPUTS, create_linear, create_program  # noqa: F401
+from tests.client.torch_modules import nn, torch
+
+
+class EvalOverrideLayer(nn.Module):
+    """Only `eval()` clears `is_scaled`, so the `eval()` of a parent does not."""
+
+    def __init__(self):
+        super().__init__()
+        self.trained, self.is_scaled = create_linear(), True
+
+    def train(self, mode=True):
+        self.is_scaled = True
+        return super().train(mode)
+
+    def eval(self):
+        super().eval()
+        self.is_scaled = False
+        return self
+
+    def forward(self, inputs):
+        return self.trained(inputs) / (1 + self.is_scaled)
+
+
+class ModelessLayer(nn.Sequential):
+    def __init__(self):
+        super().__init__(create_linear())
+
+    def train(self):
+        return super().train(True)
+
+    def eval(self):
+        return super().train(False)
+
+
+class RequiredModeLayer(nn.Sequential):
+    def __init__(self):
+        super().__init__(create_linear())
+
+    def train(self, mode):
+        return super().train(mode)
+
+
+def run_sync(program):
+    program.adapter.sync()
+
+
+def run_fit(program):
+    program.adapter.fit(lambda *_: None, program.compute_loss, len(INPUTS))
+
+
+def list_flags(module):
+    return [(layer.training, getattr(layer, "is_scaled", None)) for layer in module.modules()]
+
+
+@pytest.mark.parametrize("run_call", [run_sync, run_fit])
+@pytest.mark.parametrize(
+    ("create_module", "layer_name"),
+    [
+        (EvalOverrideLayer, ""),
+        (lambda: nn.Sequential(EvalOverrideLayer()), ""),
+        (lambda: nn.Sequential(EvalOverrideLayer()), "0"),
+        (ModelessLayer, ""),
+        (RequiredModeLayer, ""),
+    ],
+    ids=["own_eval", "eval_of_parent", "eval_of_child", "no_mode", "required_mode"],
+)
+def test_call_keeps_the_evaluation_mode(create_program, create_module, layer_name, run_call):  # noqa: F811
+    program = create_program(create_module)
+    program.module.get_submodule(layer_name).eval()
+    expected = list_flags(program.module)
+    run_call(program)
+    assert list_flags(program.module) == expected
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_refusal_of_an_exported_layer_keeps_the_modes(create_program):  # noqa: F811
+    graph = torch.export.export(create_linear(), (INPUTS,)).module()
+    program = create_program(lambda: nn.Sequential(nn.BatchNorm1d(4).eval(), graph, create_linear()))
+    expected = list_flags(program.module)
+    with pytest.raises(ConfigurationError, match="eval"):
+        run_fit(program)
+    assert list_flags(program.module) == expected
