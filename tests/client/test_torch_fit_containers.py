@@ -219,3 +219,13 @@ def test_rows_that_another_thread_appends_during_fit_are_kept(create_program, is
 def test_tensor_in_read_only_memory_is_not_written(tmp_path):
     np.save(path := tmp_path / "table.npy", np.ones(8, np.float32))
     assert subprocess.run([sys.executable, "-c", READ_ONLY_SCRIPT, path], timeout=300).returncode == 0
+
+
+@pytest.mark.parametrize("create_alias", [torch.detach, lambda parameter: parameter.detach().numpy()])
+def test_alias_of_the_parameters_in_an_optimizer_changes_no_pass(create_program, create_alias):  # noqa: F811
+    program, expected = create_program(), create_program()
+    program.inner.aliases = list(map(create_alias, program.module.parameters()))
+    for _ in range(2):
+        model, expected_model = program.fit_module(), expected.fit_module()
+        assert (model.digest, model.choice) == (expected_model.digest, expected_model.choice)
+        assert torch.equal(program.module.weight, expected.module.weight)

@@ -86,3 +86,28 @@ def test_refusal_of_an_exported_layer_keeps_the_modes(create_program):  # noqa: 
     with pytest.raises(ConfigurationError, match="eval"):
         run_fit(program)
     assert list_flags(program.module) == expected
+
+
+class SkippedBackboneModule(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.backbone, self.head = EvalOverrideLayer().requires_grad_(False).eval(), create_linear()
+
+    def train(self, mode=True):
+        self.training = mode
+        self.head.train(mode)
+        return self
+
+    def forward(self, inputs):
+        return self.head(self.backbone(inputs))
+
+
+def test_validation_keeps_the_mode_of_a_layer_that_eval_skips(create_program):  # noqa: F811
+    program, flags = create_program(SkippedBackboneModule), set()
+
+    def compute_loss(module, rows):
+        flags.update(list_flags(module.backbone)[:1])
+        return program.compute_loss(module, rows)
+
+    program.fit_module(compute_loss)
+    assert flags == {(False, False)}

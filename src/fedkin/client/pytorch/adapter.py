@@ -234,10 +234,11 @@ class TorchAdapter(Generic[Module]):
             self._load_state(plan, dataclasses.replace(model, parameters=parameters))
 
         def train_parameters(parameters: Parameters, row_indexes: RowIndexes) -> Parameters:
-            # The uploaded pass continues from the adapter's local tensors, which a `sync` may have changed.
-            load_parameters(self.model, parameters, has_local_tensors=bool(optimizer_resets))
+            # An optimizer may hold an alias of a parameter, so the load follows the reset.
             for reset_optimizers in optimizer_resets or [module.zero_grad]:
                 reset_optimizers()
+            # The uploaded pass continues from the adapter's local tensors, which a `sync` may have changed.
+            load_parameters(self.model, parameters, has_local_tensors=bool(optimizer_resets))
             with preserve_modes(module):
                 set_modes(self._program_modes)
                 train(module, row_indexes)
@@ -248,6 +249,7 @@ class TorchAdapter(Generic[Module]):
         def evaluate_parameters(parameters: Parameters, row_indexes: RowIndexes) -> SupportsFloat:
             load_parameters(self.model, parameters)
             with preserve_modes(module), torch.no_grad():
+                set_modes(self._program_modes)
                 module.eval()
                 return compute_loss(module, row_indexes)
 
