@@ -11,3 +11,17 @@
 **Rejected.** Refusing every unreadable sale would stop a store for a typing error of last year. Scattered ones are still left out and reported.
 
 **Test.** `test_few_unreadable_sales_are_refused_only_if_they_hide_a_recent_day_or_product`.
+
+## A regression in files that are sorted by product
+
+**Found by** an independent tester (a model) of the store agent's fixes.
+
+**Symptom.** An unreadable date on each product's oldest row made the file be refused, which 0.5.0 reads. With descending dates, an unreadable latest day was not refused.
+
+**Cause.** The row above a product's first row is the other end of the previous product's dates. The same holds for departments and stores.
+
+**Fix.** The rows before a product's first readable date take the date of the row below.
+
+**Rejected.** Taking the date from the product's own rows would spread a lost day of rarely sold products over many days, so that none exceeds the limit.
+
+**Test.** `test_unreadable_date_is_refused_only_if_it_is_recent_in_any_row_order`.

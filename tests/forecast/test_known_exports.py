@@ -389,6 +389,25 @@ def test_few_unreadable_sales_are_refused_only_if_they_hide_a_recent_day_or_prod
     assert ("are unreadable" if is_refused else "rows left out") in result.output
 
 
+@pytest.mark.parametrize("is_descending", [False, True])
+@pytest.mark.parametrize("group_size", [1, 10, 30], ids=["by product", "by department", "by date"])
+@pytest.mark.parametrize(("day_index", "is_refused"), [(0, False), (70, False), (140, True), (149, True)])
+def test_unreadable_date_is_refused_only_if_it_is_recent_in_any_row_order(
+    tmp_path, day_index, is_refused, group_size, is_descending
+):
+    dates = [str(date) for date in np.datetime64("2024-03-01") - np.arange(150)[::-1]]
+    dates[day_index] = "2024-03-91"
+    lines = [
+        f"{date},P{column},5"
+        for start in range(0, 30, group_size)
+        for date in (dates[::-1] if is_descending else dates)
+        for column in range(start, start + group_size)
+    ]
+    result = inspect_file(write_lines(tmp_path / "sales.csv", lines))
+    assert result.exit_code == is_refused, result.output
+    assert ("are unreadable" if is_refused else f"total units: {149 * 30 * 5}\n") in result.output
+
+
 def test_copied_day_of_single_units_gets_a_question(tmp_path):
     lines = [f"{date} 9:{minute // 2:02d},P{minute // 3},1" for date in DATES for minute in range(100)]
     assert check_answers(write_lines(tmp_path / "sales.csv", lines + lines[-100:])) == [1300, 1200]

@@ -93,9 +93,12 @@ def remove_invalid_rows(
 
 def _describe_recent_gap(sales: pl.DataFrame) -> str | None:
     """Name a recent day or a product of which many `sales` have `is_lost`, although the file has few."""
-    # A row with an unreadable date belongs beside its neighbors.
     date, is_lost = pl.col("date"), pl.col("is_lost")
-    sales = sales.sort("row").with_columns(date.forward_fill().backward_fill())
+    # A row with an unreadable date gets that of the row above. A product's first rows get that of the row
+    # below, since in a file that is sorted by product or store, the row above ends another series of dates.
+    is_leading = (date.forward_fill().is_null() & date.is_not_null().any()).over("store", "product")
+    adjacent_date = pl.when(is_leading).then(date.backward_fill()).otherwise(date.forward_fill())
+    sales = sales.sort("row").with_columns(adjacent_date.backward_fill())
     last_date = date.filter(date <= datetime.date.today()).max()
     sales = sales.filter(date > last_date - _RECENT_SPAN)
     for column, subject in (("product", "the latest sales of {!r}"), ("date", "the sales around {}")):
