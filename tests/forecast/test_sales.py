@@ -108,6 +108,34 @@ def test_parquet_with_typed_columns(tmp_path):
     assert read_sales(tmp_path / "export").rows.rows() == EXPECTED_ROWS
 
 
+@pytest.mark.parametrize(("header", "first_day"), [("wait", 2), ("time", 1)])
+def test_parquet_duration_is_an_unused_column_or_a_time_of_day(tmp_path, header, first_day):
+    durations = [datetime.timedelta(hours=4, minutes=5), datetime.timedelta(hours=4, minutes=45), None]
+    dates = [datetime.date(2025, 3, day) for day in (2, 3, 4)]
+    frame = pl.DataFrame({"date": dates, "product": "A", "units": 5, header: durations})
+    frame.write_parquet(path := tmp_path / "export")
+    rows = read_sales(path, day_start="04:30").rows
+    assert rows["date"].dt.day().to_list() == [first_day, 3, 4]
+
+
+@pytest.mark.parametrize("decimal_name", ["sales", "catalog"])
+def test_parquet_code_of_a_decimal_type_matches_the_same_integer(tmp_path, decimal_name):
+    frame = pl.DataFrame({"date": datetime.date(2025, 3, 2), "product": [7310, 731, 73100], "units": 5})
+    for name in ("sales", "catalog"):
+        dtype = pl.Decimal(18, 2) if name == decimal_name else pl.Int64
+        frame.cast({"product": dtype}).write_parquet(tmp_path / name)
+    catalog, codes = read_catalog(tmp_path / "catalog"), read_sales(tmp_path / "sales").rows["product"]
+    assert [catalog.find_index(code) for code in codes.sort()] == [1, 0, 2]
+    assert catalog.find_index("731.50") is None
+
+
+def test_days_since_1970_are_not_read_as_excel_dates_of_the_1950s(tmp_path):
+    frame = pl.DataFrame({"date": range(20150, 20160), "product": "A", "units": 5})
+    frame.write_parquet(path := tmp_path / "export")
+    with pytest.raises(ConfigurationError, match="'20150'"):
+        read_sales(path)
+
+
 def write_workbook(path, sheets):
     with xlsxwriter.Workbook(path, {"default_date_format": "dd/mm/yy"}) as workbook:
         for name, rows in sheets.items():

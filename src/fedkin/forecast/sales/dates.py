@@ -151,7 +151,8 @@ def _parse_days(text: str, order: DateOrder) -> tuple[datetime.date, datetime.da
 
 def _parse_date(text: str, order: DateOrder) -> datetime.date | None:
     if match := re.fullmatch(r"([2-7]\d{4})([.,]\d+)?", text):
-        return _EXCEL_EPOCH + datetime.timedelta(days=int(match[1]))
+        date = _EXCEL_EPOCH + datetime.timedelta(days=int(match[1]))
+        return date if date.year >= _MIN_YEAR else None  # A smaller number may count the days since 1970.
     if match := re.fullmatch(r"((?:19|20)\d\d)([01]\d)(\d\d)(\.0)?", text):
         return _create_date(match[1], match[2], match[3])
     compact = re.fullmatch(r"(\d\d)(\d\d)(\d\d|\d{4})", text)

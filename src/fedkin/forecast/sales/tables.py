@@ -339,13 +339,20 @@ def _read_binary_file(path: Path, layout: TableLayout, options: SalesOptions) ->
 def _read_parquet(content: bytes, layout: TableLayout, options: SalesOptions) -> _Content:
     schema = pl.read_parquet_schema(io.BytesIO(content))
     names = [name for name, dtype in schema.items() if not (dtype.is_nested() or dtype == pl.Binary)]
-    first_rows = pl.read_parquet(content, columns=names, n_rows=MAX_TITLE_ROW_COUNT).cast(pl.String).rows()
+    first_rows = _read_parquet_columns(content, names, MAX_TITLE_ROW_COUNT).cast(pl.String).rows()
     if (header := layout.find_headers({"": [names, *first_rows]}).get("")) is None or header.row_index:
         raise layout.create_header_error([names])
     encoder = _TableEncoder(header, layout, options)
     for index in encoder.list_indexes():
-        encoder.append_column(index, pl.read_parquet(content, columns=[names[index]]).to_series())
+        encoder.append_column(index, _read_parquet_columns(content, [names[index]]).to_series())
     return header, encoder.finish_table(), encoder.list_receipt_words()
+
+
+def _read_parquet_columns(content: bytes, names: list[str], row_count: int | None = None) -> pl.DataFrame:
+    """A `Duration` has no cast to text, and may hold a time of day. It becomes a `Time`, modulo 24 hours."""
+    midnight = pl.lit(datetime.datetime(1970, 1, 1))
+    times = (pl.col(pl.Duration) + midnight).dt.time()
+    return pl.read_parquet(content, columns=names, n_rows=row_count).with_columns(times)
 
 
 def _read_excel(content: bytes, layout: TableLayout, options: SalesOptions) -> _Content:
