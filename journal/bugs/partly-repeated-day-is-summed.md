@@ -18,3 +18,19 @@
 
 **Further finds** of an independent tester (a model) of the clients. Any column of whole numbers counted as a till, so an amount in yen or a row id hid a repeated day. A till now has at most 10 numbers (`test_partly_repeated_day_beside_a_column_of_whole_numbers_gets_a_question`).
 A copied day of 1,000 scans had too few different units for the question, which 20 different sales now raise too (`test_copied_day_of_single_units_gets_a_question`).
+
+## A second channel counted as a copy
+
+**Found by** an independent tester (a model) of the client and the store agent. A regression: 0.5.0 reads the right total.
+
+**Symptom.** In daily totals, a market stall that sold most products on one day a week raised the question, and a saved `rows=drop` removed the shop's rows: 10,514 units for 11,655.
+
+**Cause.** The rule for a day that repeats most products ignored all labels.
+
+**Fix.** It compares the columns that have at most 10 values, and a single one on most days.
+
+**Rejected.** Comparing all labels and the price would sum a second export whose mean prices, counts or ids have changed.
+
+**Cost.** A second export that changes such a column, as from `open` to `final`, is summed as in 0.5.0. A second channel in a column with over 10 values is still a question.
+
+**Tests.** `test_second_channel_with_most_products_of_a_day_is_no_copy`, `test_repeated_day_with_other_mean_prices_gets_a_question`.

@@ -498,3 +498,54 @@ def test_answer_for_whole_days_does_not_keep_a_partly_repeated_day(tmp_path, rep
     assert read_total(path, "--copies days=keep") == total
     write_lines(path, [*lines, *format_rows(units // 2, [11], range(4)), *format_rows(units, [11])])
     assert check_answers(path, "--copies days=keep") == [total, total + (units // 2)[11, :4].sum()]
+
+
+@pytest.mark.parametrize("is_descending", [False, True])
+def test_headerless_export_may_start_with_the_receipt_number_of_the_row_above(tmp_path, is_descending):
+    """Receipts are numbered by day, and the export's first and last day have only number 1."""
+    lines = [
+        f"2024-03-0{day},{receipt},P{(day + receipt) % 4},{day + receipt}"
+        for day, receipt_count in enumerate([1, 5, 4, 5, 1], start=1)
+        for receipt in range(1, receipt_count + 1)
+    ]
+    lines = lines[::-1] if is_descending else lines
+    (path := tmp_path / "sales.csv").write_text("\n".join(["date,receipt,product,units", *lines, *lines, ""]))
+    check_refusal(path, "--overlap replace")
+    assert read_total(path, "--overlap replace") == sum(int(line.split(",")[-1]) for line in lines)
+
+
+def write_second_rows(path, header, get_labels, prices):
+    """Write daily totals whose last day has a second row for 9 of 12 products.
+
+    Return the units of all rows, and those of the first rows of these products on that day.
+    """
+    units, second_units = (draw_units(np.random.default_rng(seed)) for seed in (0, 1))
+    lines = [f"{line},{prices[0]},{get_labels(line)[0]}" for line in format_rows(units, range(12))]
+    lines += [
+        f"{line},{prices[1]},{get_labels(line)[1]}" for line in format_rows(second_units, [11], range(9))
+    ]
+    path.write_text("\n".join([f"{HEADER},price,{header}", *lines, ""]))
+    return units.sum() + second_units[11, :9].sum(), units[11, :9].sum()
+
+
+@pytest.mark.parametrize("prices", [(2, 2), (2, 2.5)])
+@pytest.mark.parametrize(
+    ("header", "labels"), [("Channel", ("Shop", "Market")), ("Shift", ("AM", "PM")), ("Till", (1, 2))]
+)
+def test_second_channel_with_most_products_of_a_day_is_no_copy(tmp_path, header, labels, prices):
+    total, _ = write_second_rows(path := tmp_path / "sales.csv", header, lambda line: labels, prices)
+    assert read_total(path) == read_total(path, "--copies rows=drop") == total
+
+
+@pytest.mark.parametrize(
+    "get_labels",
+    [
+        lambda line: ("Shop", "Shop"),
+        lambda line: (f"run {line[8:10]}a", f"run {line[8:10]}b"),
+        lambda line: (int(line[-1]) % 3, 3 + int(line[-1]) % 3),
+    ],
+    ids=["same channel", "id of the export", "count of customers"],
+)
+def test_repeated_day_with_other_mean_prices_gets_a_question(tmp_path, get_labels):
+    total, outdated_units = write_second_rows(path := tmp_path / "sales.csv", "Source", get_labels, (2, 2.1))
+    assert check_answers(path) == [total - outdated_units, total]

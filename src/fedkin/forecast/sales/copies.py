@@ -156,7 +156,7 @@ def _find_repeated_totals(rows: pl.DataFrame, block_rows: list[int], label_names
         pl.col("len").filter(repeated_count.is_null()).median() >= 0.75 * product_count,
     )
     is_whole = pl.col("date").is_in(whole_days["date"].implode())
-    is_copy = is_whole & ~pl.col("key").is_last_distinct()
+    is_copy = is_whole & ~pl.struct("key", "channel").is_last_distinct()
     day_keys = rows.select("store", "product", "date", "is_subtracted", block=blocks).hash_rows()
     # Single sales repeat a product on most days once a day's squared count reaches the product count.
     has_daily_totals = (repeated_count.is_null().mean() >= _DAILY_TOTALS_DAY_SHARE) & (
@@ -169,7 +169,21 @@ def _find_repeated_totals(rows: pl.DataFrame, block_rows: list[int], label_names
         is_copy |= is_partial & ~pl.struct("key", "label").is_last_distinct()
         is_copy |= (pl.col("units") > 1) & ~pl.struct("key", "label", "units").is_last_distinct()
     labels = rows.select("price", "promotion", "unit_of_measure", *label_names).hash_rows()
-    sales = rows.select("date", "units", key=keys, label=labels).with_row_index().filter(is_repeated)
+    # A channel, shift or till has few values, and one on most days. A mean price, a count or an id does not,
+    # and can differ between two exports of a day.
+    value_counts = (
+        rows.select("store", "date", *label_names)
+        .group_by("store", "date")
+        .agg(pl.col(label_names).n_unique())
+    )
+    channel_names = [
+        name
+        for name in label_names
+        if rows[name].n_unique() <= _MAX_TILL_COUNT and value_counts[name].median() == 1
+    ]
+    channels = rows.select("store", *channel_names).hash_rows()
+    sales = rows.select("date", "units", key=keys, label=labels, channel=channels)
+    sales = sales.with_row_index().filter(is_repeated)
     return rows.select(select_rows(sales.filter(is_copy))).to_series()
 
 

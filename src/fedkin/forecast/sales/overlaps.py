@@ -136,15 +136,18 @@ def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[
     receipt, key = pl.col("receipt"), pl.col("key")
     lines = rows.select("row", "date", "receipt", "store", "product", "units")
     is_sale = rows["is_sale"] & rows["receipt"].is_not_null()
-    previous_receipt = pl.when(is_sale).then(receipt).forward_fill().shift()
-    lines = lines.filter(is_sale, receipt.ne_missing(previous_receipt))
+    # A till may number its receipts from 1 on each day.
+    dated_receipt = pl.struct("date", "receipt").hash()
+    previous_receipt = pl.when(is_sale).then(dated_receipt).forward_fill().shift()
+    lines = lines.filter(is_sale, dated_receipt.ne_missing(previous_receipt))
     lines = lines.with_columns(
         block=pl.Series(block_rows, dtype=pl.UInt32).search_sorted(lines["row"], "right")
     )
     lines = lines.select("row", "date", "receipt", key=lines.drop("row").hash_rows())
     offsets = range(_MIN_REPEATED_RECEIPT_COUNT)
     sequence = pl.struct(key.shift(offset).alias(str(offset)) for offset in offsets).hash()
-    dates = lines.filter(~sequence.is_first_distinct(), receipt != receipt.shift(offsets[-1]))["date"]
+    ends_repetition = ~sequence.is_first_distinct() & (receipt != receipt.shift(offsets[-1]))
+    dates = lines.filter(pl.any_horizontal(ends_repetition.shift(-offset) for offset in offsets))["date"]
     lines = lines.filter(pl.col("date").is_in(dates.unique().implode()))
     repeats = lines.select("row", previous_row=pl.col("row").shift().over(key)).drop_nulls()
     start_rows = [0]
