@@ -122,6 +122,37 @@ def test_planned_closure_has_no_demand(load_store):
     assert get_order(load_store(draw_units(), closures=[(TODAY, add_days(6))]))["units_95"] == 0
 
 
+@pytest.mark.parametrize(
+    ("closed_days", "stated_days", "expected_closed_days"),
+    [
+        ([-19, -12, -5], [-19, -12, -5], []),
+        ([-15, -8, -1], [-15, -8, -1], []),
+        ([-19, -12, -5], [-19, -12, -5, 2], [2]),
+        ([-19, -12, -5], [], [2, 9]),
+        ([-19, -12, -5], [-19, -12], [2, 9]),
+        ([-19, -12, -5], [-12, -5], [2, 9]),
+        (range(-117, 0, 7), range(-117, 0, 7), [2, 9]),
+    ],
+    ids=[
+        "ended",
+        "ended yesterday",
+        "continued",
+        "unstated",
+        "last unstated",
+        "first unstated",
+        "never open",
+    ],
+)
+def test_weekday_reopens_after_its_stated_closures(
+    load_store, closed_days, stated_days, expected_closed_days
+):
+    units = draw_units()
+    units[list(closed_days)] = 0
+    days = get_days(load_store(units, closures=[(add_days(day), add_days(day)) for day in stated_days]))
+    assert np.flatnonzero(days == 0).tolist() == expected_closed_days
+    assert days[days > 0] == pytest.approx(40, rel=0.2)
+
+
 @pytest.mark.parametrize("plan_days", [[], range(2, 12), [5]])
 def test_product_of_two_earlier_seasons_returns_and_ends_as_it_did(load_store, plan_days):
     store = load_store(draw_seasons([-728, -363], 20), [create_plan_rows(plan_days)] if plan_days else [])

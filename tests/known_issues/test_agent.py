@@ -1,6 +1,7 @@
 """Open bugs of the store agent. The exports have the notation of tests/forecast/test_row_meaning.py."""
 
 import contextlib
+import dataclasses
 import datetime
 
 import numpy as np
@@ -115,3 +116,12 @@ def test_product_keeps_its_promotion_lift_after_a_change_of_its_schedule():
     table = FeatureTable(create_history(means[:200], 0, promotions=promotions))
     order = forecast_demand(INITIAL_PARAMETERS, table, 7)[:, 0].sum()
     check_behavior(abs(order / 160 - 1) < 0.25, f"the order is {order:.0f}, expected 160")
+
+
+@mark_known_issue("in weekly sales, the last price without a promotion is the regular one")
+def test_weekly_price_cut_ends_like_the_earlier_ones():
+    prices = np.full((60, 8), 2, np.float32)
+    prices[3::7, 0] = 1.4
+    history = dataclasses.replace(create_history(210 * (prices / 2) ** -2, 0, period_days=7), prices=prices)
+    order = forecast_demand(INITIAL_PARAMETERS, FeatureTable(history.fill_regular_prices(1)), 1)[0, 0]
+    check_behavior(abs(order / 210 - 1) < 0.25, f"the order is {order:.0f}, expected 210")

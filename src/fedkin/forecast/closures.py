@@ -69,7 +69,8 @@ def find_trading_periods(is_open: NDArray[np.bool_], period_days: int) -> Indexe
 def predict_closures(history: SalesHistory, horizon: int, region: str | None) -> NDArray[np.bool_]:
     """Return whether each of the next `horizon` periods is a closed weekday or a closed holiday.
 
-    A closure of a week or more says nothing about the weekdays in it.
+    A closure of a week or more says nothing about the weekdays in it. A weekday that was open before
+    its stated closures reopens after them.
     """
     is_open, day_count = history.is_open, history.period_count
     if history.period_days != 1:
@@ -81,9 +82,13 @@ def predict_closures(history: SalesHistory, horizon: int, region: str | None) ->
             return predict_closures(known, pending_count + horizon, region)[pending_count:]
     trading_days = find_trading_periods(is_open, 1)
     is_weekday_closed = np.zeros(7, np.bool_)
+    is_stated = np.isin(history.get_dates(np.arange(day_count)), history.stated_closure_dates)
     for weekday in range(7):
-        days = trading_days[trading_days % 7 == weekday][-_CLOSED_WEEK_COUNT:]
+        days = trading_days[trading_days % 7 == weekday]
+        last_unstated_day = days[~is_stated[days]][-1:]
+        days = days[-_CLOSED_WEEK_COUNT:]
         is_weekday_closed[weekday] = len(days) == _CLOSED_WEEK_COUNT and not is_open[days].any()
+        is_weekday_closed[weekday] &= not is_open[last_unstated_day].any()
     is_closed = is_weekday_closed[(day_count + np.arange(horizon)) % 7]
     return is_closed | np.array(
         _predict_closed_holidays(history, horizon, region, is_weekday_closed), np.bool_

@@ -56,6 +56,8 @@ class SalesHistory:
     """By column: what identifies a product in secret choices. The default is its catalog index."""
     first_running_date: np.datetime64 | None = None
     """From this date, a period without sales is not known to be closed."""
+    stated_closure_dates: Dates = dataclasses.field(default_factory=lambda: np.empty(0, "datetime64[D]"))
+    """The first dates of the periods that overlap a stated closure."""
 
     @classmethod
     def from_rows(

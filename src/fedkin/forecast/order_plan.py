@@ -99,9 +99,11 @@ class OrderWindow:
 
     def mask_stated_closures(self, history: SalesHistory) -> SalesHistory:
         """Mark each period that overlaps a closure as unobserved, unless no other period has a sale."""
-        dates = history.get_dates(np.arange(history.period_count))[:, None] + np.arange(history.period_days)
-        is_closed = self.find_stated_closures(dates).any(axis=1, keepdims=True)
-        units = np.where(is_closed, np.float32(np.nan), history.units)
+        dates = history.get_dates(np.arange(history.period_count + self.gap_period_count))
+        days = dates[:, None] + np.arange(history.period_days)
+        is_closed = np.asarray(self.find_stated_closures(days).any(axis=1))
+        history = dataclasses.replace(history, stated_closure_dates=dates[is_closed])
+        units = np.where(is_closed[: history.period_count, None], np.float32(np.nan), history.units)
         return dataclasses.replace(history, units=units) if (units > 0).any() else history
 
     def compute_period_shares(self, day_count: int) -> Floats:
