@@ -13,3 +13,7 @@
 **Cost.** Only the last restore of each side is known, so a rollback on an abandoned branch can be repeated needlessly. Another rollback undoes that.
 
 **Test.** `test_rollback_after_a_move_is_repeated_whatever_the_backups_clock_said`.
+
+**A bug in this fix,** read by an independent tester (a model) of the operator's tools. If both sides had been restored, a rollback in one cluster was repeated on the other's unrelated round with the same id, which replaced good models.
+A side cannot descend from a branch that began after its own restore, and the counter floors give that order. So a round after only one of the restores is now shared only if the floors agree.
+The test is `test_rollback_on_a_later_branch_is_not_repeated_on_a_round_of_an_earlier_one`. If the rollback's branch has no upload before the point, its time is that of a shared upload, and the times still repeat it on the unrelated round.

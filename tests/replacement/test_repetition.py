@@ -40,6 +40,10 @@ def restore_backup(cluster, name, path, *options):
     return resume_federation(cluster, name, *options)
 
 
+def get_model_digest(cluster):
+    return cluster.admin.get_lineage("chain", "a", cluster.admin.find_client("chain", "a").version).digest
+
+
 @pytest.mark.parametrize("has_archive", [True, False])
 @pytest.mark.parametrize("target", ["round", "time"])
 def test_restore_repeats_a_later_rollback_once(has_archive, target, name, tmp_path):
@@ -83,6 +87,30 @@ def test_backup_keeps_its_models_if_the_rollback_is_undone_or_skipped(cause, clu
         fleet.roll_back(to_round=later_round_id)
     restore_backup(cluster, name, tmp_path / "backup", *["--skip-rollbacks"] * (cause == "skipped"))
     assert list_contents(fleet.read_models()) == list_contents(expected)
+
+
+def test_rollback_on_a_later_branch_is_not_repeated_on_a_round_of_an_earlier_one(tmp_path):
+    """The second cluster continues from `early`, and so uses the round ids of the first again."""
+    with LocalCluster(1) as first, LocalCluster(1, archive=first.archive) as second:
+        client, _ = clusters.create_federation(first)
+        run_command(first, "federation", "backup", "chain", tmp_path / "early")
+        for sequence in range(2, 200):
+            assert clusters.sync_client(client, sequence).status == 200
+        restored_round_id = first.admin.get_phase("chain").round_id
+        suspend_federation(first, "chain")
+        resume_federation(first, "chain")
+        expected_digest = get_model_digest(first)
+        run_command(first, "federation", "backup", "chain", tmp_path / "late")
+        suspend_federation(first, "chain")
+
+        restore_backup(second, "chain", tmp_path / "early")
+        client.cluster = second
+        assert clusters.sync_client(client, 200).status == 200
+        assert (round_id := second.admin.get_phase("chain").round_id) < restored_round_id
+        assert clusters.sync_client(client, 201).status == 200
+        second.admin.rollback_federation("chain", confirm="chain", to_round=round_id)
+        restore_backup(second, "chain", tmp_path / "late")
+        assert get_model_digest(second) == expected_digest
 
 
 def test_backup_from_a_slow_clock_hides_no_rollback(name, tmp_path):

@@ -1,6 +1,8 @@
 """Rollbacks on a running cluster."""
 
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import msgspec
@@ -18,6 +20,7 @@ from fedkin import (
 from fedkin.client.http.transport import Transport
 from fedkin.protocol.completeness import has_all_neighbors
 from fedkin.protocol.replacement import RollbackRequest, RollbackTarget
+from fedkin.testing import LocalCluster
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.replacement.fleet import Fleet, list_contents, list_input_ids
@@ -165,6 +168,49 @@ def test_repeated_and_late_requests_change_nothing(cluster, name):
             fleet.roll_back(**options)
     with pytest.raises(NotFoundError, match="absent"):
         fleet.roll_back(to_round=1, client_ids=["absent"])
+
+
+DELAYED_FENCE_SCRIPT = """
+import asyncio, pathlib, fedkin.cli
+from fedkin.server.replacement.rollbacks import RollbackService
+
+async def create_plan(*arguments, original=RollbackService._create_plan):
+    result, path = await original(*arguments), pathlib.Path({path!r})
+    while path.exists():
+        path.with_suffix(".planned").touch()
+        await asyncio.sleep(0.02)
+    return result
+
+RollbackService._create_plan = create_plan
+fedkin.cli.main()
+"""
+
+
+@pytest.mark.parametrize("is_enrolled_later", [False, True])
+def test_repeated_rollback_covers_a_client_that_syncs_before_its_fence(is_enrolled_later, name, tmp_path):
+    script = DELAYED_FENCE_SCRIPT.format(path=str(blocker_path := tmp_path / "blocker"))
+    with (
+        LocalCluster(1, node_command=[sys.executable, "-c", script]) as cluster,
+        ThreadPoolExecutor() as pool,
+    ):
+        fleet = Fleet(cluster, name, 3)
+        round_id = fleet.run_rounds(2)
+        fleet.roll_back(to_round=round_id)
+        expected = list_contents(fleet.read_models())
+        fleet.run_rounds(1, indexes=[0, 1])
+        blocker_path.touch()
+        rollback = pool.submit(fleet.roll_back, to_round=round_id)
+        try:
+            wait_until(blocker_path.with_suffix(".planned").exists, "the rollback has its plan")
+            if is_enrolled_later:
+                fleet.clients.append(cluster.create_client(name, "later"))
+                fleet.models.append(fleet.clients[-1].get_model())
+                expected += list_contents(fleet.models[-1:])
+            fleet.run_rounds(1, indexes=[-1])
+        finally:
+            blocker_path.unlink()
+        rollback.result()
+        assert list_contents(fleet.read_models()) == expected
 
 
 def test_client_without_a_base_version_must_read_its_model(cluster, name):

@@ -92,3 +92,18 @@ def test_late_first_sequence_does_not_hide_an_expired_model(cluster, name):
         cluster.admin.rollback_federation(name, confirm=name, to_round=later_round_id)
     cluster.admin.rollback_federation(name, confirm=name, to_round=later_round_id, allow_expired=True)
     assert cluster.admin.get_client_status(name, "store-0").version == version
+
+
+def test_exact_rollback_does_not_pass_for_one_to_an_earlier_expired_point(cluster, name):
+    fleet = Fleet(cluster, name, 1)
+    early_round_id = fleet.run_rounds(2)
+    round_id = fleet.run_rounds(2, is_corrupt=True)
+    fleet.roll_back(to_round=round_id)
+    (copy,) = fleet.read_models()
+    cluster.admin.update_settings(name, {"history_retention_s": 0})
+    wait_until(lambda: is_lineage_expired(cluster, name, 4), "the lineages expire", 90)
+    assert fleet.roll_back(to_round=round_id, allow_expired=True).client_count == 0
+    assert fleet.clients[0].get_model().version == copy.version
+    status = fleet.roll_back(to_round=early_round_id, allow_expired=True)
+    assert (status.client_count, status.inexact_count) == (1, 1)
+    assert not fleet.clients[0].get_model().lineage

@@ -42,7 +42,7 @@ class RollbackPlan(Struct, frozen=True):
     client_count: int
     """The clients that get a new version."""
     unchanged_count: int
-    """The clients whose current version is already a rollback to that point."""
+    """The clients that keep their version, which is already a rollback to that point."""
     inexact_ids: list[str]
     """The clients whose model lacks an erased, revoked or repartitioned input, or was not built yet."""
     expired_ids: list[str]

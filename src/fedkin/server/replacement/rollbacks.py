@@ -109,7 +109,7 @@ class RollbackService:
             )
             if status.pending_count:
                 raise ConflictError(f"another rollback of federation {name!r} is not finished")
-            history = federation.lifecycle.history_key
+            history, planned_count = federation.lifecycle.history_key, len(federation.clients)
             plan, point, (sources, uploads) = await self._create_plan(federation, request.target)
             # After a concurrent resumption, `sources` can have clients with new uploads.
             check_generation(
@@ -117,6 +117,8 @@ class RollbackService:
             )
             mask = np.zeros(len(federation.clients), bool)
             mask[[source.client.index for source in sources]] = True
+            if sources and request.target.client_ids is None:
+                mask[planned_count:] = True
             client_mask = np.packbits(mask).tobytes()
             # One that changes nothing must not displace others. In a suspension it also covers later clients.
             is_logged = not is_repeated and (sources or federation.lifecycle.phase == "suspended")
@@ -200,8 +202,16 @@ class RollbackService:
             list, (plan_copy(federation, source.client, source, found.uploads) for source in found.sources)
         )
         copies = await asyncio.to_thread(
-            list, (copy for copy in all_copies if not _is_current_rollback(copy))
+            list, (copy for copy in all_copies if not _is_current_rollback(copy, point))
         )
+        if copies and federation.lifecycle.phase != "suspended":
+            # Any other client could blend a discarded upload before the fence.
+            changed_indexes = {each.client.index for each in copies}
+            copies = [
+                each
+                for each in all_copies  # A copy of an expired source would replace a model from that point.
+                if each.client.index in changed_indexes or not (each.source.is_expired and each.client.model)
+            ]
         sources = [copy.source for copy in copies]
         plan = RollbackPlan(
             point.round_id,
@@ -266,7 +276,7 @@ def _select_clients(federation: Federation, target: RollbackTarget) -> list[Clie
     return [federation.clients[client_id] for client_id in target.client_ids]
 
 
-def _is_current_rollback(copy: CopyPlan) -> bool:
+def _is_current_rollback(copy: CopyPlan, point: RollbackPoint) -> bool:
     """Whether the client is unchanged since a rollback to the same source, which had all inputs of `copy`."""
     client, source, model = copy.client, copy.source, copy.client.model
     input_ids = set(model.get_upload_ids() if model else ())
@@ -274,8 +284,10 @@ def _is_current_rollback(copy: CopyPlan) -> bool:
     source_ids += [source.upload.upload_id] if source.upload else []
     has_same_inputs = {each.upload_id for each in copy.inputs} <= input_ids <= set(source_ids)
     lacks_profile = copy.own_upload and not client.upload  # An input was unreadable.
+    # The version of an expired source is only a bound, which several points share.
+    may_be_source = source.is_expired and max(input_ids, default=0) <= point.upload_id
     return (
-        (has_same_inputs or source.is_expired)
+        (has_same_inputs or may_be_source)
         and not lacks_profile
         and any(
             (last.kind, last.version, last.sequence) == ("rollback", client.version, client.highest_sequence)

@@ -140,11 +140,12 @@ def find_replaced_round(federation: Federation, rollback: LoggedRollback) -> int
         is_shared = round_id <= rollback_branch or scope.counter_floor == lifecycle.counter_floor
         return round_id if is_shared else None
     backup_branch = summary.restore_point[0] if summary.restore_point else math.inf
-    # A side that was restored after the round may descend from the other side's branch.
+    # A side that was restored after the round may descend from the other's branch, but not from a later one.
+    may_descend = (rollback_branch > backup_branch) == (scope.counter_floor > summary.counter_floor)
     is_shared = (
         scope.counter_floor == summary.counter_floor
         or round_id <= min(rollback_branch, backup_branch)
-        or round_id < max(rollback_branch, backup_branch) < math.inf
+        or (may_descend and round_id < max(rollback_branch, backup_branch) < math.inf)
     )
     return round_id if is_shared else None
 

@@ -1,0 +1,16 @@
+# A repeated rollback leaves out the clients that sync while it is planned
+
+**Found by** an independent tester (a model) of the core, with 2,000 clients and no fault.
+
+**Symptom.** A second rollback to the same round exited with 0. Clients that had first synced again during the command kept models with about 80% of discarded uploads, and their training from those was accepted.
+
+**Cause.** The plan left out each client that still had the first rollback's version, and nothing checked that at the fence. A client that was enrolled after the plan was left out too.
+
+**Fix.** If any selected client of a serving federation needs a new version, all get one, including those enrolled during the plan. If none does, the command changes nothing, as before.
+A second plan after the fence was rejected, since a crash between the two would leave the same models. A precondition in the fence would change a replicated rule, and fail under load.
+
+**Cost.** Such a client gets another version with the same model, and its running training is refused once.
+
+**What stays.** A client is still left out if it is both enrolled and synced while the fence is being committed, or if it keeps a model whose lineage has expired, which a copy would replace by the initial parameters.
+
+**Test.** `test_repeated_rollback_covers_a_client_that_syncs_before_its_fence`.
