@@ -23,3 +23,7 @@
 **The outage of a shared archive** remained, as an independent tester (a model) who ran an operator's procedures found. The move does not wait then, so the source's deletion removed the only backup once the archive returned.
 A move's source now refuses its deletion while it cannot reach its archive. That also delays the deletion if the destination has another one. A deletion in the seconds between the end of the outage and the destination's first record still
 leaves no backup until the destination's is complete. `test_restore_in_the_source_of_a_move_deletes_no_upload_that_only_it_has` in `tests/transfer/test_outdated_copies.py` shows the refusal.
+
+**Open.** That remaining case reproduces if the destination is down when the outage ends: `test_source_of_a_move_keeps_its_backup_until_the_destination_has_one` is a strict xfail. The destination still has every row.
+The source sees the same chain whether the destination has another archive or has not written yet. The redirect would have to record the destination's archive, which changes a stored format.
+Keeping every such backup would keep erased clients in an archive that no erasure reaches.

@@ -17,5 +17,14 @@ That copy then [protects its uploads](replace-deletes-uploads-of-fenced-owner.md
 It was also silent if the backup was incomplete, or if the cluster had no chain yet. `test_suspension_warns_if_its_backup_lacks_uploads` checks the three warnings on given statuses.
 It now waits for an incomplete backup too (`test_suspension_waits_until_the_backup_has_the_old_uploads`), which lasts as long as the old uploads take to copy. It only warns while the federation's own backfill is pending, since that may be interrupted.
 
-**Open.** A federation that has arrived during an outage, and is suspended before its end, gets no backup, because only a serving federation claims a chain. The first `suspend` warns, and the uploads need a file.
-A fix changes the replicated `needs_chain`. The strict xfail is `test_suspension_backs_up_a_federation_that_has_arrived_during_an_outage`.
+**Three more gaps,** from the same tester's finds and leads. Their tests are in `tests/transfer/test_switchovers.py`, and the first two use given statuses.
+
+| Bug | Fix | Test |
+|---|---|---|
+| The wait never ended if the backup stalled without an error | It raises `UnavailableError` after 10 minutes. A warning would let a script stop the cluster. A backup that takes longer needs a repetition of the command | `test_suspension_fails_if_its_backup_stalls_without_an_error` |
+| If the writer's clock was ahead, a manifest from before the suspension had a lag near 0, and ended the wait | From level 2 it waits for a lag of exactly 0, which compares the ledger's counters and no times | `test_suspension_waits_until_the_backup_has_all_uploads` |
+| Only the first `suspend` warned if the cluster writes no backup, and that warning advised a repetition | Each one warns in a copy that has served and has no chain | `test_suspension_of_a_suspended_copy_warns_if_the_cluster_writes_no_backup` |
+
+**Open.** A federation that has arrived during an outage, and is suspended before its end, gets no backup, because only a serving federation claims a chain. `suspend` warns, and the uploads need a file.
+The strict xfail is `test_suspension_backs_up_a_federation_that_has_arrived_during_an_outage`. Two fixes without a new replicated rule were rejected by reading. The claim that a suspended federation may make
+tells the archive that it serves, and permits no backup. And a `suspend` that resumes for a moment would serve revoked tokens after a rollback of the disks, which is the command's other use.

@@ -21,6 +21,15 @@ from tests.archive.test_continuous_backup import list_objects, wait_for_backfill
 from tests.archive.test_successive_backups import count_backups
 from tests.transfer.commands import resume_federation, run_command, suspend_federation
 
+BLOCKED_IMPORT = """
+from fedkin.server.backup.restorer import Restorer
+async def import_required_uploads(self, source, original=Restorer._import_required_uploads):
+    if Path({path!r}).exists():
+        raise ObjectStoreError("the import is blocked")
+    return await original(self, source)
+Restorer._import_required_uploads = import_required_uploads
+"""
+
 
 def sync_in_steps(cluster, fleet, *groups):
     for client_ids in groups:
@@ -91,6 +100,24 @@ def test_restore_with_accept_missing_omits_an_unreadable_object(tmp_path, kind):
         assert path.name in restore_archive(cluster, "--accept-missing")
         resume_federation(cluster, "chain", "--accept-missing")
         fleet.check_rows(cluster, itertools.product("abc", (3, 4)))
+
+
+def test_import_that_restarts_from_a_later_manifest_keeps_accept_missing(tmp_path):
+    (blocker_path := tmp_path / "blocker").touch()
+    patch = BLOCKED_IMPORT.format(path=str(blocker_path))
+    with create_cluster(archive := tmp_path / "archive", patch=patch) as cluster:
+        with create_cluster(archive) as owner:
+            sync_in_steps(owner, fleet := Fleet.create(owner), "abc", "abc")
+            assert send_admin_request(cluster, "PUT", "/archive-restore?accepts_missing=1").status == 204
+            wait_until(lambda: cluster.admin.get_phase("chain").backfill, "the import has its base")
+            history_id = cluster.admin.get_phase("chain").history_id
+            sync_in_steps(owner, fleet, "abc")
+        make_unreadable(path := list_objects(archive, "segment")[0])
+        blocker_path.unlink()
+        wait_until(lambda: cluster.admin.get_phase("chain").phase == "suspended", "the import ends")
+        assert cluster.admin.get_phase("chain").history_id != history_id
+        wait_for_backfill(cluster)
+        assert path.name in run_command(cluster, "federation", "restore-report", "chain")
 
 
 def test_backfill_waits_for_an_unreadable_object_until_the_operator_accepts_its_loss(tmp_path):

@@ -115,6 +115,26 @@ def test_erasure_reaches_a_kept_backup_with_a_defect(tmp_path, defect):
     assert ("The changes after round" in output) == (defect == "last manifest")
 
 
+def test_erasure_reaches_objects_that_arrive_late_in_a_kept_backup(tmp_path):
+    """The last step of a paused former owner has the number of the manifest that the erasure writes."""
+    with create_cluster(archive := tmp_path / "archive") as cluster:
+        fleet = Fleet.create(cluster)
+        run_command(cluster, "federation", "backup", "chain", tmp_path / "file")
+        sync_in_steps(cluster, fleet, "b", "a")
+        run_command(cluster, "federation", "restore", tmp_path / "file", "--replace")
+        (segment_path,) = find_objects(archive, fleet, "a", 2)
+        late_paths = sorted(segment_path.parent.glob(f"{segment_path.name[:12]}.*"), reverse=True)
+        for path in late_paths:
+            path.rename(tmp_path / path.name)
+        resume_federation(cluster, "chain")
+        wait_until(lambda: has_logged(cluster, "backup_kept"), "the backup is judged")
+        erase_client(cluster, fleet, "a", [1])
+        for path in late_paths:
+            (tmp_path / path.name).rename(path)
+        wait_until(lambda: not find_objects(archive, fleet, "a", 2), "no backup has the late payload")
+    check_previous_uploads(archive, fleet, [("b", 2)])
+
+
 @pytest.mark.parametrize("damage", ["payload", "rows"])
 def test_erasure_keeps_the_intact_uploads_of_a_damaged_segment(tmp_path, damage):
     with create_cluster(archive := tmp_path / "archive") as cluster:

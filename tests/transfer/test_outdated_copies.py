@@ -12,7 +12,6 @@ from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.messages import ArchiveStatus
 from fedkin.testing import LocalCluster
-from fedkin.testing.node_process import wait_until
 from tests.archive.clusters import (
     create_federation,
     get_phase,
@@ -25,6 +24,7 @@ from tests.archive.clusters import (
 from tests.archive.test_continuous_backup import SETTINGS, wait_for_backup
 from tests.http.raw_client import RawClient, create_body, create_parameters
 from tests.transfer.commands import get_status, run_command, suspend_federation
+from tests.transfer.former_owners import RESTORE, cut_off_owner, wait_until_unowned
 from tests.transfer.test_statements import RESUME, send_take_over
 
 
@@ -127,7 +127,7 @@ def test_resumption_keeps_every_acknowledged_setting(case, tmp_path):
                 pass_federation("take-over", cluster, successor, tmp_path / "backup")
                 successor.admin.update_settings("chain", later_changes)
                 suspend_federation(successor, "chain")
-            wait_until(lambda: get_phase(cluster)["archive_state"] == "unowned", "it has lost the chain")
+            wait_until_unowned(cluster)
         else:
             transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
             cluster.admin.update_settings("chain", later_changes)
@@ -179,51 +179,31 @@ def test_own_outdated_chain_does_not_hide_the_owner_of_a_backup(tmp_path):
 
 @pytest.mark.parametrize("is_suspended", [False, True])
 def test_restore_in_a_former_owner_deletes_no_upload_that_only_it_has(is_suspended, tmp_path, caplog):
-    archive, mount = tmp_path / "archive", tmp_path / "mount"
-    archive.mkdir()
-    mount.symlink_to(archive)
-    restore = "federation", "restore", "--from-archive", "chain"
-    with LocalCluster(1, archive=mount, node_settings=SETTINGS) as owner:
-        client, _ = create_federation(owner)
-        wait_for_backup(owner)
-        mount.unlink()
-        assert sync_client(client, 2).status == 200
+    with cut_off_owner(tmp_path) as outage:
+        owner = outage.owner
         if is_suspended:
             owner.admin.suspend_federation("chain")
             assert "may lack uploads" in caplog.text
-        kill_nodes(owner)
-        with LocalCluster(1, archive=archive, node_settings=SETTINGS) as successor:
-            run_command(successor, *restore)
-            run_command(successor, *RESUME, "--take-over")
-            wait_for_backup(successor)
-        mount.symlink_to(archive)
-        start_nodes(owner)
-        wait_until(lambda: get_phase(owner)["archive_state"] == "unowned", "it has lost the chain")
+        outage.take_over_federation()
+        outage.restart_owner()
         assert "a up to sequence 2" in get_status(owner, exit_code=5)
-        assert "only this copy has" in run_command(owner, *restore, "--replace", exit_code=1)
+        assert "only this copy has" in run_command(owner, *RESTORE, "--replace", exit_code=1)
         run_command(owner, "federation", "backup", "chain", tmp_path / "backup")
-        run_command(owner, *restore, "--replace")
+        run_command(owner, *RESTORE, "--replace")
 
 
 @pytest.mark.parametrize("has_destination_backup", [False, True])
 def test_restore_in_the_source_of_a_move_deletes_no_upload_that_only_it_has(has_destination_backup, tmp_path):
-    archive, mount = tmp_path / "archive", tmp_path / "mount"
-    archive.mkdir()
-    mount.symlink_to(archive)
-    restore = "federation", "restore", "--from-archive", "chain", "--replace"
-    with LocalCluster(1, archive=mount, node_settings=SETTINGS) as source:
-        client, _ = create_federation(source)
-        wait_for_backup(source)
-        mount.unlink()
-        assert sync_client(client, 2).status == 200
-        destination_archive = archive if has_destination_backup else None
+    restore = *RESTORE, "--replace"
+    with cut_off_owner(tmp_path) as outage:
+        source, destination_archive = outage.owner, outage.archive if has_destination_backup else None
         with LocalCluster(1, archive=destination_archive, node_settings=SETTINGS) as destination:
             transfer.move_federation(source.admin, destination.admin, "chain", destination.endpoints, None)
             if has_destination_backup:
                 wait_for_backup(destination)
         deletion = "federation", "delete", "chain", "--confirm", "chain"
         assert "may have no backup" in run_command(source, *deletion, exit_code=1)
-        mount.symlink_to(archive)
+        outage.restore_mount()
         if not has_destination_backup:
             assert "only this copy has" in run_command(source, *restore, exit_code=1)
             suspend_federation(source, "chain")
@@ -260,7 +240,7 @@ def test_failed_command_in_a_former_owner_does_not_block_the_failback(command, t
     with LocalCluster(1, **options) as first, LocalCluster(1, **options) as second:
         client, _ = create_federation(first)
         pass_federation("take-over", first, second, tmp_path / "backup")
-        wait_until(lambda: get_phase(first)["archive_state"] == "unowned", "it has lost the chain")
+        wait_until_unowned(first)
         assert "another cluster owns" in run_command(first, *change, exit_code=1)
         assert sync_client(RawClient(second, client.token, client.prefix), 2).status == 200
         if command != "rotate":
@@ -333,7 +313,7 @@ def test_owner_can_be_stopped_once_its_suspension_has_returned(tmp_path):
 def test_suspension_warns_if_its_backup_lacks_uploads(archive_state, fields, expected, caplog, monkeypatch):
     monkeypatch.setattr("fedkin.client.admin.api.ARCHIVE_TIMEOUT_S", 0)
     phases = [Mock(phase="active", archive_state="pending"), Mock(archive_state=archive_state)]
-    status = Mock(archive=ArchiveStatus("url", **fields))
+    status = Mock(archive=ArchiveStatus("url", **fields), level=2)
     with AdminClient(["http://127.0.0.1:1"], "token") as admin:
         monkeypatch.setattr(admin, "get_phase", Mock(side_effect=phases))
         monkeypatch.setattr(admin, "change_phase", Mock())

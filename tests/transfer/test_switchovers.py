@@ -1,7 +1,10 @@
 """What `suspend`, `cluster status` and a failback know of a former owner's uploads and settings."""
 
+import asyncio
+import itertools
+import random
 import shutil
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -9,10 +12,10 @@ from fedkin.cli.cluster_status import _report_unarchived_uploads
 from fedkin.client import transfer
 from fedkin.client.admin import AdminClient
 from fedkin.protocol.archive import TakeOverPlan
-from fedkin.protocol.errors import ConflictError
-from fedkin.protocol.messages import ArchiveStatus
+from fedkin.protocol.errors import ConflictError, UnavailableError
+from fedkin.protocol.messages import ArchiveStatus, Receipt
+from fedkin.server.backup import later_changes
 from fedkin.testing import LocalCluster
-from fedkin.testing.node_process import wait_until
 from tests.archive.clusters import (
     create_federation,
     get_phase,
@@ -21,89 +24,71 @@ from tests.archive.clusters import (
     start_nodes,
     sync_client,
 )
-from tests.archive.test_continuous_backup import SETTINGS, wait_for_backup
+from tests.archive.test_continuous_backup import SETTINGS, wait_for_backfill, wait_for_backup
 from tests.http.raw_client import RawClient
-from tests.transfer.commands import run_command, suspend_federation
+from tests.transfer.commands import get_status, run_command, suspend_federation
+from tests.transfer.former_owners import RESTORE, create_archive_link, cut_off_owner, wait_until_unowned
 from tests.transfer.test_open_limits import mark_open
 from tests.transfer.test_outdated_copies import pass_federation
 from tests.transfer.test_statements import RESUME
 
-RESTORE = "federation", "restore", "--from-archive", "chain"
 
-
-def create_archive_link(directory):
-    """Return the archive and a symbolic link to it, whose deletion is an outage."""
-    archive, mount = directory / "archive", directory / "mount"
-    archive.mkdir()
-    mount.symlink_to(archive)
-    return archive, mount
-
-
-def wait_until_unowned(cluster):
-    wait_until(lambda: get_phase(cluster)["archive_state"] == "unowned", "it has lost the chain")
-
-
-@pytest.mark.parametrize(
-    "is_archived", [pytest.param(True, marks=mark_open("the copy lacks the originals' last manifest")), False]
-)
+@pytest.mark.parametrize("is_archived", [True, False])
 def test_restore_in_copied_disks_is_refused_only_if_the_successor_lacks_an_upload(is_archived, tmp_path):
     """Without `is_archived`, the successor has another upload with the same sequence."""
-    archive, mount = create_archive_link(tmp_path)
-    with LocalCluster(1, archive=mount, node_settings=SETTINGS) as owner:
-        client, _ = create_federation(owner)
-        wait_for_backup(owner)
-        mount.unlink()
-        assert sync_client(client, 2).status == 200
-        owner.stop_node(0)
+    with cut_off_owner(tmp_path) as outage:
+        (owner := outage.owner).stop_node(0)
         shutil.copytree(directory := owner.get_data_directory(0), tmp_path / "copy")
-        mount.symlink_to(archive)
         if is_archived:
+            outage.restore_mount()
             start_nodes(owner)
             wait_for_backup(owner)
-            kill_nodes(owner)
-        with LocalCluster(1, archive=archive, node_settings=SETTINGS) as successor:
-            run_command(successor, *RESTORE)
-            run_command(successor, *RESUME, "--take-over")
-            sequence = 3 if is_archived else 2
-            assert sync_client(RawClient(successor, client.token, client.prefix), sequence).status == 200
-            wait_for_backup(successor)
-            suspend_federation(successor, "chain")
+        outage.take_over_federation([3 if is_archived else 2])
         directory.rename(tmp_path / "original")
         shutil.copytree(tmp_path / "copy", directory)
-        start_nodes(owner)
-        wait_until_unowned(owner)
+        outage.restart_owner()
+        plan = owner.admin.get_take_over_plan("chain", checks_owner=False)
+        assert plan.unarchived_sequences == ({} if is_archived else {"a": 2})
         if is_archived:
-            try:
-                transfer.restore_from_archive(owner.admin, "chain", replaces=True)
-            except ConflictError as error:
-                assert "only this copy has" in str(error)
-                pytest.fail("the restore is refused, although the backup has sequence 2")
+            run_command(owner, *RESTORE, "--replace")
             run_command(owner, *RESUME, "--keep-training")
+            wait_for_backfill(owner)
             assert send_admin_request(owner, "GET", "/clients/a/uploads/2").status == 200
         else:
             assert "only this copy has" in run_command(owner, *RESTORE, "--replace", exit_code=1)
 
 
-@mark_open("the check reads only the uploads to which the rollback has returned")
+@pytest.mark.parametrize("seed", range(20))
+def test_search_of_the_segments_finds_exactly_the_receipts_of_the_backup(seed, monkeypatch):
+    """A round can span several segments, and a segment can have only lineages."""
+
+    def create_receipt(round_id):
+        return Receipt("a", generator.randrange(2**40), round_id, "digest")
+
+    def open_segment(_, segment):
+        return Mock(read_rows=AsyncMock(return_value=Mock(uploads=segment.uploads)))
+
+    generator, segments = random.Random(seed), []
+    present = list(map(create_receipt, sorted(generator.choices(range(30), k=60))))
+    for start, stop in itertools.pairwise([0, *sorted(generator.choices(range(60), k=25)), 60]):
+        uploads = [Mock(receipt=each) for each in present[start:stop]]
+        segments.append(Mock(uploads=uploads, last_upload_id=stop if uploads else 0))
+    manifest = Mock(backfill_segments=segments[:10], segments=segments[10:], required_segments=[])
+    absent = list(map(create_receipt, generator.choices(range(31), k=2)))
+    monkeypatch.setattr(later_changes, "SegmentReader", open_segment)
+    receipts = generator.sample(present, 3) + absent
+    assert asyncio.run(later_changes.list_missing_receipts(Mock(), manifest, receipts)) == absent
+
+
 def test_rollback_of_models_does_not_hide_the_unarchived_uploads_of_a_former_owner(tmp_path, monkeypatch):
-    archive, mount = create_archive_link(tmp_path)
-    with LocalCluster(1, archive=mount, node_settings=SETTINGS) as owner:
-        client, _ = create_federation(owner)
-        round_id = owner.admin.get_phase("chain").round_id
-        wait_for_backup(owner)
-        mount.unlink()
-        assert sync_client(client, 2).status == 200
+    with cut_off_owner(tmp_path) as outage:
+        owner = outage.owner
         with monkeypatch.context() as patch:
             patch.setattr(owner.admin, "wait_for_changes", Mock())  # It would wait for the archive.
-            owner.admin.rollback_federation("chain", confirm="chain", to_round=round_id)
-        kill_nodes(owner)
-        with LocalCluster(1, archive=archive, node_settings=SETTINGS) as successor:
-            run_command(successor, *RESTORE)
-            run_command(successor, *RESUME, "--take-over")
-            wait_for_backup(successor)
-        mount.symlink_to(archive)
-        start_nodes(owner)
-        wait_until_unowned(owner)
+            owner.admin.rollback_federation("chain", confirm="chain", to_round=outage.archived_round_id)
+        outage.take_over_federation()
+        outage.restart_owner()
+        assert "a up to sequence 2" in get_status(owner, exit_code=5)
         with pytest.raises(ConflictError, match="only this copy has its last"):
             transfer.restore_from_archive(owner.admin, "chain", replaces=True)
         run_command(owner, "federation", "backup", "chain", tmp_path / "backup")
@@ -134,15 +119,38 @@ def test_status_waits_for_one_plan_during_an_outage_of_the_archive(errors, expec
     assert admin.get_take_over_plan.call_count == expected_count
 
 
-def test_suspension_waits_until_the_backup_has_the_old_uploads(caplog, monkeypatch):
+def suspend_with_statuses(monkeypatch, archive_statuses):
+    """Return how many of them the suspension has read."""
     phase = Mock(phase="suspended", archive_state="archived", backfill=None)
-    statuses = [Mock(archive=ArchiveStatus("url", incomplete_backups=names)) for names in (["f"], ["f"], [])]
+    fetch_status = Mock(side_effect=(Mock(archive=each, level=2) for each in archive_statuses))
     with AdminClient(["http://127.0.0.1:1"], "token") as admin:
         monkeypatch.setattr(admin, "get_phase", Mock(return_value=phase))
-        monkeypatch.setattr(admin, "get_cluster_status", get_status := Mock(side_effect=statuses))
+        monkeypatch.setattr(admin, "get_cluster_status", fetch_status)
         admin.suspend_federation("f")
-    assert get_status.call_count == 3
+    return fetch_status.call_count
+
+
+@pytest.mark.parametrize("fields", [{"incomplete_backups": ["f"]}, {"backup_lags_s": {"f": 0.001}}])
+def test_suspension_waits_until_the_backup_has_all_uploads(fields, caplog, monkeypatch):
+    """If the writer's clock is ahead, a manifest from before the suspension gives that lag."""
+    statuses = [ArchiveStatus("url", **fields)] * 2 + [ArchiveStatus("url")]
+    assert suspend_with_statuses(monkeypatch, statuses) == 3
     assert "may lack uploads" not in caplog.text
+
+
+@pytest.mark.parametrize("fields", [{"incomplete_backups": ["f"]}, {"backup_lags_s": {"f": 1e6}}])
+def test_suspension_fails_if_its_backup_stalls_without_an_error(fields, monkeypatch):
+    monkeypatch.setattr("fedkin.client.admin.api._BACKUP_TIMEOUT_S", 0)
+    with pytest.raises(UnavailableError, match="is suspended, but its continuous backup"):
+        suspend_with_statuses(monkeypatch, [ArchiveStatus("url", **fields)] * 3)
+
+
+def test_suspension_of_a_suspended_copy_warns_if_the_cluster_writes_no_backup(tmp_path, caplog):
+    with cut_off_owner(tmp_path) as outage:
+        outage.take_over_federation()
+        outage.restart_owner()
+        outage.owner.admin.suspend_federation("chain")
+        assert "does not write it" in caplog.text
 
 
 @mark_open("a suspended federation claims no chain, and so gets no continuous backup")

@@ -55,6 +55,7 @@ T = TypeVar("T")
 
 DEFAULT_TIMEOUT_S = 30.0
 ARCHIVE_TIMEOUT_S = 15.0
+_BACKUP_TIMEOUT_S = 600.0
 _POLL_INTERVAL_S = 0.5
 _CONCURRENT_REBUILD_COUNT = 4
 
@@ -172,35 +173,37 @@ class AdminApi:
         """Treat the federation's state in this cluster as a restored backup, whatever its phase.
 
         Return once its continuous backup has all uploads, since another cluster can then take it over.
+        Raises `UnavailableError` if that takes over 10 minutes without an error. A repetition waits again.
         """
         status = self.get_phase(name)
         if status.phase == "paused":
             status = self.change_phase(name, status.create_change("active"))
         if status.phase != "suspended":
             self.change_phase(name, status.create_change("suspended"))
-        if error := self._wait_for_backup(name, was_pending=status.archive_state == "pending"):
+        if error := self._wait_for_backup(name):
             _logger.warning(
                 "the continuous backup of federation %r may lack uploads (%s). Before another "
-                "cluster takes it over, repeat this command, or run 'fedkin federation backup'",
+                "cluster takes it over, run 'fedkin federation backup', or this command once that is solved",
                 name,
                 error,
             )
 
-    def _wait_for_backup(self, name: str, *, was_pending: bool) -> str | None:
+    def _wait_for_backup(self, name: str) -> str | None:
         """Return None once it has all earlier changes, or the error that prevents that."""
         started_at = working_at = time.monotonic()
         while True:
             elapsed_s = time.monotonic() - started_at
             status = self.get_phase(name)
             if (archive_state := status.archive_state) not in ("archived", "pending"):
-                return (
-                    "this cluster does not write it" if was_pending and archive_state == "unowned" else None
-                )
-            if not (archive := self.get_cluster_status().archive):
+                is_unowned = archive_state == "unowned" and status.has_served
+                return "this cluster does not write it until 'resume'" if is_unowned else None
+            if not (archive := (cluster := self.get_cluster_status()).archive):
                 return None
             if archive.errors:
                 return next(iter(archive.errors.values()))
-            if archive.backup_lags_s.get(name, 0.0) <= elapsed_s:
+            # Only a lag of 0 depends on no clock. Beside release 0.5.0, or under syncs, it may never be 0.
+            max_lag_s = 0.0 if status.phase == "suspended" and cluster.level >= 2 else elapsed_s
+            if archive.backup_lags_s.get(name, 0.0) <= max_lag_s:
                 if name not in archive.incomplete_backups:
                     return None
                 if status.backfill:  # Only the repetition of an interrupted move or restore may end it.
@@ -210,6 +213,11 @@ class AdminApi:
                 working_at = time.monotonic()
             elif time.monotonic() >= working_at + ARCHIVE_TIMEOUT_S:
                 return errors[0]
+            if elapsed_s >= _BACKUP_TIMEOUT_S:
+                raise UnavailableError(
+                    f"federation {name!r} is suspended, but its continuous backup still lacks uploads after "
+                    f"{elapsed_s:.0f} s: repeat this command, or run 'fedkin federation backup'"
+                )
             time.sleep(_POLL_INTERVAL_S)
 
     def get_take_over_plan(self, name: str, *, checks_owner: bool) -> TakeOverPlan:

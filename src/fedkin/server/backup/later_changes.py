@@ -1,8 +1,10 @@
-"""Finds what a federation's latest continuous backup has, and a suspended copy or the chain lacks."""
+"""Compares a federation's latest continuous backup with a suspended copy, and with the chain."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedkin.ledger import lookups
@@ -21,8 +23,9 @@ from fedkin.server.backup.directory import (
     UnreadableObjectError,
     list_backups,
 )
-from fedkin.server.backup.formats import Manifest
+from fedkin.server.backup.formats import Manifest, Segment
 from fedkin.server.backup.predecessors import find_source_backup
+from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.state.context import NodeContext
 
 
@@ -52,6 +55,66 @@ async def find_later_upload(
         return receipt
     upload = await lookups.find_upload(context.replica, federation.name, client, receipt.sequence)
     return receipt if upload and upload.get_receipt() != receipt else None
+
+
+async def find_unarchived_sequences(
+    context: NodeContext, store: ObjectStore, federation: Federation, origin_id: str
+) -> dict[str, int]:
+    """Return by client_id the sequence of each last upload that the latest backup lacks too."""
+    receipts = await list_unarchived_receipts(context, federation)
+    if receipts and (backup := await _find_latest_backup(store, federation.name, origin_id)):
+        receipts = await list_missing_receipts(*backup, receipts)
+    return {each.client_id: each.sequence for each in receipts}
+
+
+async def list_unarchived_receipts(
+    context: NodeContext, federation: Federation, archived_upload_id: int = 0
+) -> list[Receipt]:
+    """Return each client's last upload that follows this copy's last backups, also if it was rolled back.
+
+    Those are its continuous backup, which reaches at least `archived_upload_id`, and its last file.
+    """
+    lifecycle, rows = federation.lifecycle, federation.table.columns
+    is_unresumed = lifecycle.imported and lifecycle.phase != "active" and lifecycle.generation <= 1
+    if is_unresumed or lifecycle.is_rehearsal:
+        return []
+    _, last_upload_id, _ = lifecycle.last_backup or (0, 0, 0)
+    upload_ids = np.where(rows["upload"]["federation_id"] != 0, rows["upload"]["upload_id"], 0)
+    is_later = np.maximum(upload_ids, rows["replaced_upload_id"]) > max(last_upload_id, archived_upload_id)
+    clients = [federation.clients_by_index[index] for index in np.flatnonzero(is_later)]
+    receipts = []
+    for client, upload in zip(
+        clients, await lookups.find_last_uploads(context.replica, clients), strict=True
+    ):
+        if not upload or upload.upload_id < client.replaced_upload_id:  # The history is unreadable.
+            receipts.append(Receipt(client.client_id, client.highest_sequence, round_id=0, digest=""))
+        elif upload.received_at_s > lifecycle.backup_time_s:
+            receipts.append(upload.get_receipt())
+    return receipts
+
+
+async def list_missing_receipts(
+    directory: BackupDirectory, manifest: Manifest, receipts: Sequence[Receipt]
+) -> list[Receipt]:
+    """Return those that no readable segment has. An equal sequence proves nothing after a restore."""
+    missing = set(receipts)
+
+    async def search_segments(segments: list[Segment], round_ids: list[int]) -> None:
+        """A binary search, since the rounds rise with the upload ids."""
+        if not (segments and round_ids):
+            return
+        middle = len(segments) // 2
+        uploads = (await SegmentReader(directory, segments[middle]).read_rows()).uploads
+        missing.difference_update(each.receipt for each in uploads)
+        first, last = uploads[0].receipt.round_id, uploads[-1].receipt.round_id
+        await search_segments(segments[:middle], [each for each in round_ids if each <= first])
+        await search_segments(segments[middle + 1 :], [each for each in round_ids if each >= last])
+
+    for segments in manifest.segments, manifest.backfill_segments, manifest.required_segments:
+        with suppress(ArchiveContentError, UnreadableObjectError):
+            round_ids = list({each.round_id for each in missing})
+            await search_segments([each for each in segments if each.last_upload_id], round_ids)
+    return [each for each in receipts if each in missing]
 
 
 def is_own_backup(context: NodeContext, manifest: Manifest) -> bool:

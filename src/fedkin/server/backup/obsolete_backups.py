@@ -99,13 +99,20 @@ class ObsoleteBackups:
         if successor.remaining_s < 0:
             await self._delete_backup(directory, await directory.list_names())
             return
-        erasure_count = self._context.state.cluster.erasure_count
-        key = federation.federation_id, successor.claim_index, erasure_count, is_needed
+        erasure_count, names = self._context.state.cluster.erasure_count, await directory.list_names()
+        # A former owner's last objects can arrive after an erasure.
+        key = (
+            federation.federation_id,
+            successor.claim_index,
+            erasure_count,
+            is_needed,
+            hash(frozenset(names)),
+        )
         if self._kept_backups.get(backup_id, (None,))[0] == key:
             return
         has_erasures = any(each.erased_time_ms for each in federation.clients_by_index)
         try:
-            manifest = await directory.select_manifest(names := await directory.list_names())
+            manifest = await directory.select_manifest(names)
         except ArchiveContentError as error:  # If all manifests are damaged, no restore can read it.
             if isinstance(error, MissingObjectError) or not has_erasures:
                 raise

@@ -17,7 +17,7 @@ from fedkin.server.archive.objects import ArchiveContentError
 from fedkin.server.backup.client_rows import read_client_rows
 from fedkin.server.backup.directory import BackupDirectory, MissingObjectError, list_backups
 from fedkin.server.backup.formats import BackupId, Manifest, get_object_number
-from fedkin.server.backup.later_changes import is_own_backup
+from fedkin.server.backup.later_changes import is_own_backup, list_missing_receipts, list_unarchived_receipts
 from fedkin.server.backup.predecessors import find_source_backup
 from fedkin.server.backup.restore_source import find_omissions
 from fedkin.server.backup.restorer import find_restored_backup
@@ -26,7 +26,7 @@ from fedkin.server.operations.preconditions import Precondition
 from fedkin.server.state.phases import get_history_id
 from fedkin.server.transfer.import_steps import commit_import_record
 from fedkin.server.transfer.importer import Importer
-from fedkin.server.transfer.take_over import TakeOverService, list_unarchived_sequences
+from fedkin.server.transfer.take_over import TakeOverService
 
 _MAX_CHECK_AGE_S = 30.0
 _MAX_LISTED_OMISSION_COUNT = 5
@@ -187,15 +187,16 @@ class RestoreStarter:
     async def _has_only_copy_of_uploads(
         self, federation: Federation, directory: BackupDirectory, manifest: Manifest
     ) -> bool:
-        """Whether it has an upload that is in neither its own backups nor that of its move's destination."""
+        """Whether it has an upload that is in neither its own backups nor that of `manifest`."""
         # This cluster's own backup is ahead of the ledger after a rollback.
         is_own = is_own_backup(self._context, manifest)
-        sequences = list_unarchived_sequences(federation, manifest.cursor.upload_id if is_own else 0)
-        if not (sequences and (federation.lifecycle.hand_over or federation.lifecycle.phase == "moved")):
-            return bool(sequences)
+        archived_upload_id = manifest.cursor.upload_id if is_own else 0
+        receipts = await list_unarchived_receipts(self._context, federation, archived_upload_id)
+        if not (receipts and (federation.lifecycle.hand_over or federation.lifecycle.phase == "moved")):
+            return bool(await list_missing_receipts(directory, manifest, receipts))
         rows = map(CLIENT_DECODER.decode, (await read_client_rows(directory, manifest)).rows.values())
         used = await asyncio.to_thread(lambda: {row.client_id: row.used_sequences for row in rows})
-        return not all(contains_sequence(used.get(key, ()), each) for key, each in sequences.items())
+        return not all(contains_sequence(used.get(each.client_id, ()), each.sequence) for each in receipts)
 
     def _has_same_uploads(self, federation: Federation, backup_id: BackupId, manifest: Manifest) -> bool:
         """Equal counts prove it only if `federation` has written that backup, or was restored from it."""

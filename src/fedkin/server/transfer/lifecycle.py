@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from fedkin.ledger import lookups
 from fedkin.ledger.records import BackupRecord, DeletionRecord, PhaseRecord
 from fedkin.ledger.sequences import list_gaps
 from fedkin.ledger.state import Client, Federation
@@ -91,7 +92,17 @@ class LifecycleService:
         return self._context.state.cluster.abandoned_imports.get(name) == source_id
 
     async def record_backup(self, name: str, time_s: float) -> None:
-        await self._admin.read_federation(name)
+        """A suspended federation's file has the time of its restore point, which omits replaced uploads."""
+        federation = await self._admin.read_federation(name)
+        lifecycle = federation.lifecycle
+        if (
+            lifecycle.phase == "suspended"
+            and lifecycle.restore_point
+            and lifecycle.restore_point[1] == time_s
+        ):
+            clients = [each for each in federation.clients_by_index if each.replaced_upload_id]
+            uploads = await lookups.find_last_uploads(self._context.replica, clients)
+            time_s = max([time_s, *(each.received_at_s for each in uploads if each)])
         await self._context.ledger.commit(BackupRecord(name, time_s))
 
     async def get_restore_report(self, name: str) -> RestoreReport | None:

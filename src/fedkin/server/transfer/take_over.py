@@ -57,6 +57,10 @@ class BackupReader(Protocol):
         self, context: NodeContext, store: ObjectStore, federation: Federation, origin_id: str
     ) -> Receipt | None: ...
 
+    async def find_unarchived_sequences(
+        self, context: NodeContext, store: ObjectStore, federation: Federation, origin_id: str
+    ) -> dict[str, int]: ...
+
     async def find_later_renewals(
         self, store: ObjectStore, name: str, origin_id: str, states: Mapping[str, CredentialState]
     ) -> dict[str, CredentialState]: ...
@@ -305,8 +309,11 @@ class TakeOverService:
         if head and self._is_other_cluster(head, progress):
             if federation.lifecycle.is_fenced:
                 plan = replace(plan, unconfirmed_erasure_ids=plan.erased_ids)
-            if federation.lifecycle.phase == "suspended" and not federation.lifecycle.hand_over:
-                plan = replace(plan, unarchived_sequences=list_unarchived_sequences(federation))
+            if archiver and federation.lifecycle.phase == "suspended" and not federation.lifecycle.hand_over:
+                sequences = await self._backups.find_unarchived_sequences(
+                    context, archiver.objects.store, federation, findings.origin_id
+                )
+                plan = replace(plan, unarchived_sequences=sequences)
         owner = find_other_owner(context.config, context.state, federation, head, progress)
         if not owner and plan.lacks_history:  # The chain says nothing about the backup's cluster.
             owner, progress = find_other_owner(context.config, context.state, federation, None, None), None
@@ -458,24 +465,6 @@ def _is_change_archived(federation: Federation, client_id: str, archived: Creden
         return archived.merge(current) == archived
     current = replace(current, time_ms=archived.time_ms, generation=archived.generation)
     return not (current.token_hash or archived.token_hash) and archived.merge(current) == archived
-
-
-def list_unarchived_sequences(federation: Federation, archived_upload_id: int = 0) -> dict[str, int]:
-    """Return, by client_id, the sequence of each latest upload that follows this copy's last backups.
-
-    Those are its continuous backup, which reaches at least `archived_upload_id`, and its last file.
-    """
-    lifecycle, uploads = federation.lifecycle, federation.table.columns["upload"]
-    is_unresumed = lifecycle.imported and lifecycle.phase != "active" and lifecycle.generation <= 1
-    if is_unresumed or lifecycle.is_rehearsal:
-        return {}
-    _, last_upload_id, _ = lifecycle.last_backup or (0, 0, 0)
-    (indexes,) = (
-        (uploads["federation_id"] != 0)
-        & (uploads["upload_id"] > max(last_upload_id, archived_upload_id))
-        & (uploads["received_at_s"] > lifecycle.backup_time_s)
-    ).nonzero()
-    return {federation.clients_by_index[each].client_id: int(uploads["sequence"][each]) for each in indexes}
 
 
 def _was_served_last(federation: Federation, status: PhaseStatus) -> bool:
