@@ -113,6 +113,21 @@ def test_rebuilt_model_counts_toward_its_own_round(cluster, name, option):
     assert (replacement.source_version, replacement.is_exact) == (fleet.models[2].version, False)
 
 
+def test_model_that_was_rebuilt_before_the_point_stays_the_source_after_a_restore(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 3)
+    fleet.run_rounds(3)
+    cluster.admin.erase_client(name, "store-0", confirm="store-0")
+    expected = fleet.clients[2].get_model()
+    assert expected.version > fleet.models[2].version
+    round_id = fleet.run_rounds(1, indexes=[1])
+    fleet.run_rounds(1, indexes=[2])
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    restore_backup(cluster, name, tmp_path / "backup")
+    fleet.roll_back(to_round=round_id, client_ids=["store-2"])
+    model = fleet.clients[2].get_model()
+    assert (model.replacement.source_version, model.digest) == (expected.version, expected.digest)
+
+
 def test_initial_version_of_a_suspension_does_not_count_as_expired(cluster, name, tmp_path):
     fleet = Fleet(cluster, name, 1)
     run_command(cluster, "federation", "backup", name, tmp_path / "backup")

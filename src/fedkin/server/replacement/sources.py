@@ -178,7 +178,7 @@ def _skip_later_rebuilds(
         and (earlier := history.list_models(federation.name, client.client_id, model.version - 1, 1))
         and model.own_upload_id in earlier[0].get_upload_ids()
     ):
-        if not has_later_time and _is_imported(federation, federation.get_round_id(model.round_id)):
+        if not has_later_time and _is_imported_model(federation, model):
             model = earlier[0]
         else:
             latest = model = earlier[0]
@@ -188,6 +188,13 @@ def _skip_later_rebuilds(
 def _is_imported(federation: Federation, round_id: int) -> bool:
     progress = federation.lifecycle.imported
     return bool(progress and progress.summary and round_id <= progress.summary.round_id)
+
+
+def _is_imported_model(federation: Federation, model: Model) -> bool:
+    """Its round id tells that only if this cluster's log was shorter than the source's."""
+    progress, position = federation.lifecycle.imported, model.round_id
+    is_in_page = progress is not None and position <= progress.last_page_position
+    return is_in_page or _is_imported(federation, federation.get_round_id(position))
 
 
 def _find_later_versions(
