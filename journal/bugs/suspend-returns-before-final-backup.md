@@ -22,7 +22,7 @@ It now waits for an incomplete backup too (`test_suspension_waits_until_the_back
 | Bug | Fix | Test |
 |---|---|---|
 | The wait never ended if the backup stalled without an error | It raises `UnavailableError` after 10 minutes. A warning would let a script stop the cluster. A backup that takes longer needs a repetition of the command | `test_suspension_fails_if_its_backup_stalls_without_an_error` |
-| If the writer's clock was ahead, a manifest from before the suspension had a lag near 0, and ended the wait | From level 2 it waits for a lag of exactly 0, which compares the ledger's counters and no times | `test_suspension_waits_until_the_backup_has_all_uploads` |
+| If the writer's clock was ahead, a manifest from before the suspension had a lag near 0, and ended the wait early. A tester of the operator's tools lost an upload so, in one of five switchovers | From level 2 it waits for a lag of exactly 0, which compares the ledger's counters and no times | `test_suspension_waits_until_the_backup_has_all_uploads` |
 | Only the first `suspend` warned if the cluster writes no backup, and that warning advised a repetition | Each one warns in a copy that has served and has no chain | `test_suspension_of_a_suspended_copy_warns_if_the_cluster_writes_no_backup` |
 
 **Open.** A federation that has arrived during an outage, and is suspended before its end, gets no backup, because only a serving federation claims a chain. `suspend` warns, and the uploads need a file.

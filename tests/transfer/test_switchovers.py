@@ -95,6 +95,38 @@ def test_rollback_of_models_does_not_hide_the_unarchived_uploads_of_a_former_own
         run_command(owner, *RESTORE, "--replace")
 
 
+@pytest.mark.parametrize("is_rotated_again", [False, True])
+def test_archived_rotation_during_a_suspension_does_not_block_the_failback(is_rotated_again, tmp_path):
+    options = {"archive": tmp_path / "archive", "node_settings": SETTINGS}
+    with LocalCluster(1, **options) as first, LocalCluster(1, **options) as second:
+        create_federation(first)
+        suspend_federation(first, "chain")
+        first.admin.rotate_client("chain", "a")
+        pass_federation("take-over", first, second, tmp_path / "backup")
+        if is_rotated_again:
+            second.admin.rotate_client("chain", "a")
+        suspend_federation(second, "chain")
+        wait_until_unowned(first)
+        run_command(first, *RESTORE, "--replace")
+        run_command(first, *RESUME, "--keep-training")
+        first_client, second_client = (each.admin.find_client("chain", "a") for each in (first, second))
+        assert first_client.token_hash == second_client.token_hash
+
+
+def test_failback_lists_the_readmission_that_replaces_its_archived_revocation(tmp_path):
+    with LocalCluster(1) as first, LocalCluster(1, archive=first.archive) as second:
+        create_federation(first)
+        suspend_federation(first, "chain")
+        first.admin.revoke_client("chain", "a")
+        pass_federation("take-over", first, second, tmp_path / "backup")
+        second.admin.rotate_client("chain", "a")
+        suspend_federation(second, "chain")
+        wait_until_unowned(first)
+        output = run_command(first, *RESUME)
+        assert first.admin.find_client("chain", "a").token_hash
+        assert "enrolled or rotated: a" in output and "also stays" not in output
+
+
 def test_unchanged_setting_in_a_former_owner_does_not_outrank_a_later_change(tmp_path):
     with LocalCluster(1) as first, LocalCluster(1, archive=first.archive) as second:
         create_federation(first)

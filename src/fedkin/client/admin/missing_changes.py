@@ -191,9 +191,16 @@ def compute_missing_changes(
         {client.client_id: client for client in clients},
         set(plan.erased_ids),
     )
+    # The node's result has another token only if the archive has this copy's change, and a later one.
+    missing.overriding_ids = [
+        each.client_id
+        for each in clients
+        if each.is_overriding and plan.changes.get(each.client_id, each).token_hash == each.token_hash
+    ]
+    overriding_ids = set(missing.overriding_ids)
     for client_id, state in sorted(merged.states.items()):
         if client := clients_by_id.get(client_id):
-            state = client.get_credential().add_logged_state(state, client.is_overriding)
+            state = client.get_credential().add_logged_state(state, client_id in overriding_ids)
         if client_id in archived_erasure_ids or state.erased_time_ms > (
             client.erased_time_ms if client else 0
         ):
@@ -203,7 +210,6 @@ def compute_missing_changes(
                 missing.token_hashes[client_id] = state.token_hash
             else:
                 missing.revoked_ids.append(client_id)
-    missing.overriding_ids = [each.client_id for each in clients if each.is_overriding]
     if unconfirmed_ids := local.unconfirmed_ids.intersection(missing.local_states):
         unconfirmed_ids.update(plan.unconfirmed_erasure_ids)
         missing.plan = msgspec.structs.replace(plan, unconfirmed_erasure_ids=sorted(unconfirmed_ids))

@@ -141,7 +141,9 @@ class TakeOverService:
                 rollbacks, setting_names = [], [] if is_deletion else setting_names
         if not (client_ids or setting_names or rollbacks or is_deletion):
             return credential_time_ms
-        plan, archived_states, *_ = await self._create_plan(federation, is_rehearsal=False)
+        plan, archived_states, archived_override_ids, *_ = await self._create_plan(
+            federation, is_rehearsal=False
+        )
         if plan.chain_state == "unreachable":
             raise UnavailableError(
                 f"federation {name!r} is unchanged, since the archive is unreachable: {plan.cause}"
@@ -151,7 +153,9 @@ class TakeOverService:
         client_ids = [
             each
             for each in client_ids
-            if not _is_change_archived(federation, each, archived_states.get(each))
+            if not _is_change_archived(
+                federation, each, archived_states.get(each), each in archived_override_ids
+            )
         ]
         if later := plan.later_settings:  # An interrupted resumption may have repeated them.
             differing_names = list_changed_settings(federation.settings, later)
@@ -456,15 +460,18 @@ def _list_changed_clients(federation: Federation) -> list[str]:
     return sorted({*lifecycle.overriding_client_ids, *moved_ids, *enrolled_ids})
 
 
-def _is_change_archived(federation: Federation, client_id: str, archived: CredentialState | None) -> bool:
+def _is_change_archived(
+    federation: Federation, client_id: str, archived: CredentialState | None, is_override_archived: bool
+) -> bool:
     """So is an enrollment during an earlier suspension, and a revocation that the owner has repeated."""
     if not archived:
         return False
     current = federation.get_credential(client_id)
     if client_id not in federation.lifecycle.overriding_client_ids:
         return archived.merge(current) == archived
+    has_credential = is_override_archived or not (current.token_hash or archived.token_hash)
     current = replace(current, time_ms=archived.time_ms, generation=archived.generation)
-    return not (current.token_hash or archived.token_hash) and archived.merge(current) == archived
+    return has_credential and archived.merge(current) == archived
 
 
 def _was_served_last(federation: Federation, status: PhaseStatus) -> bool:
