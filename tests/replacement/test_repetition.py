@@ -106,7 +106,8 @@ def test_rollback_on_a_later_branch_is_not_repeated_on_a_round_of_an_earlier_one
         restore_backup(second, "chain", tmp_path / "early")
         client.cluster = second
         assert clusters.sync_client(client, 200).status == 200
-        assert (round_id := second.admin.get_phase("chain").round_id) < restored_round_id
+        round_id = second.admin.get_phase("chain").round_id
+        assert round_id < restored_round_id
         assert clusters.sync_client(client, 201).status == 200
         second.admin.rollback_federation("chain", confirm="chain", to_round=round_id)
         restore_backup(second, "chain", tmp_path / "late")
