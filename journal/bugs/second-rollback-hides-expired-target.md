@@ -12,6 +12,6 @@
 
 **Test.** The end of `test_late_first_sequence_does_not_hide_an_expired_model`.
 
-**Another trigger,** found by its author's reading, and reproduced. After an exact rollback, one with `--allow-expired` to an earlier point kept that later model once both lineages had expired, and gave the same report.
+**Another trigger,** found by its author's reading, and again by an independent tester (a model) of the core. After an exact rollback, one with `--allow-expired` to an earlier point kept that later model once both lineages had expired, and gave the same report.
 The version of an expired source is only an upper bound, which both points shared. The model now counts as current only if all its inputs precede the point, so the repetition of the first rollback still changes nothing.
 The test is `test_exact_rollback_does_not_pass_for_one_to_an_earlier_expired_point`.
