@@ -123,6 +123,18 @@ def test_first_clients_of_a_later_shape_are_neighbors_unless_outliers(changes, u
     assert fleet.sync(5) == expected
 
 
+@pytest.mark.parametrize("upgraded_count", [1, 2])
+@pytest.mark.parametrize("is_outlier", [False, True])
+def test_lengthened_statistics_are_compared_on_the_shared_rows(upgraded_count, is_outlier):
+    second, third = np.float32([0.01] * 12), np.float32([0.01] * 12 + [1] * 4)
+    fleet = ExtendedFleet(FIRST | {"first.running_var": second}, FIRST | {"first.running_var": third})
+    if is_outlier:
+        third[10] = 100
+    for client in range(5):
+        fleet.sync(client, 1 + (client < upgraded_count))
+    assert fleet.sync(5) == set(range(upgraded_count if is_outlier else 0, 5))
+
+
 def test_rollback_restores_the_added_levels():
     sketch, traits = ExtendedFleet(FIRST | ADDED).inspect_upload(0, 1, {})
     data = restore_profile(b"", [InspectedUpload.from_sketch(sketch, traits[0])], [1.0], [], 0)

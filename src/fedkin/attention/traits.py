@@ -47,7 +47,7 @@ ADDED_LEVEL_NAMES = (
 """The largest and the mean level of the layers whose running statistics `levels` does not cover, since an
 extension added them, and the number of such extensions, or 0. A layer's level is that of the root mean
 square of its variances. The levels are comparable only if that number is equal. The *earlier* levels omit the
-layers of the latest such extension, so they are comparable with the levels of the shape before it."""
+layers and rows of the latest such extension, so they are comparable with those of the shape before it."""
 TRAITS_DTYPE = np.dtype(PROFILE_TRAITS_DTYPE.descr + [(name, "u1") for name in ADDED_LEVEL_NAMES], align=True)
 Traits: TypeAlias = NDArray[np.void]
 """One element of `TRAITS_DTYPE` for each upload."""
@@ -64,14 +64,11 @@ _MAX_ENERGY = 1e38
 _STATISTIC_KIND = re.compile(r"(mean|var|variance)(:\d+)?$")
 SEGMENT_DTYPE = np.dtype([(name, "<i8") for name in ("offset", "format", "start", "count", "size")])
 """`size` values of a tensor, of which the `count` from index `start` are read. `offset` is the tensor's."""
-STATISTIC_DTYPE = np.dtype(
-    [
-        (name, "<i8")
-        for name in ("offset", "format", "count", "layer", "is_variance", "additions", "is_earlier", "start")
-    ]
-)
+_STATISTIC_FIELDS = "offset", "format", "count", "layer", "is_variance", "additions", "earlier_count", "start"
+STATISTIC_DTYPE = np.dtype([(name, "<i8") for name in _STATISTIC_FIELDS])
 """Under `int8`, the tensor's initial values begin at `start` of `TraitLayout.initial_statistics`.
-`additions` is 0 if `levels` covers the tensor, and otherwise the trait `addition_count`."""
+`additions` is 0 if `levels` covers the tensor, and otherwise the trait `addition_count`.
+The earlier levels cover its first `earlier_count` elements."""
 
 
 class TraitLayout(NamedTuple):
@@ -151,7 +148,12 @@ def _list_statistics(
     added = [tensor for tensor in shapes[-1].list_statistic_tensors() if tensor not in covered]
     tensor_lists = dict.fromkeys(tuple(each.list_statistic_tensors()) for each in shapes)
     additions = [tensors for tensors in tensor_lists if tensors not in ((), tuple(covered))]
-    earlier_names = {tensor.name for tensors in additions[:-1] for tensor in tensors if tensor not in covered}
+    earlier_counts = {
+        tensor.name: math.prod(tensor.shape)
+        for tensors in additions[:-1]
+        for tensor in tensors
+        if tensor not in covered
+    }
     layers: list[dict[str, int]] = [{}, {}]
     rows, initial_values, start, locations = [], [np.zeros(0)], 0, _locate_floats(schema)
     for is_added, (shape, tensors) in enumerate([(first, covered), (shapes[-1], added)]):
@@ -162,7 +164,7 @@ def _list_statistics(
             layer_name, is_variance = shape.unlisted.get(tensor.name, listed)
             layer = layers[is_added].setdefault(layer_name, len(layers[is_added])) % LEVEL_COUNT
             count = tensor.size_bytes // DTYPES[tensor.dtype].itemsize
-            addition = is_added * len(additions), tensor.name in earlier_names
+            addition = is_added * len(additions), earlier_counts.get(tensor.name, 0)
             rows.append((*locations[tensor.name], count, layer, is_variance, *addition, start))
             initial_values.append(initial[tensor.name].reshape(-1).astype(np.float64))
             start += count
@@ -283,9 +285,10 @@ def _measure_levels(address: int, layout: TraitLayout, half_values: Float32Array
                 value = _load_magnitude(address, tensor, index, layout, half_values)
                 variance = value if tensor["is_variance"] else value * value
                 square_sum += variance * variance
-            level = _compute_level(math.sqrt(square_sum / tensor["count"]), True)
-            for row in range(1 + tensor["is_earlier"]):
-                added_levels[row, tensor["layer"]] = max(added_levels[row, tensor["layer"]], level)
+                for row, count in enumerate((tensor["count"], tensor["earlier_count"])):
+                    if index + 1 == count:
+                        level = _compute_level(math.sqrt(square_sum / count), True)
+                        added_levels[row, tensor["layer"]] = max(added_levels[row, tensor["layer"]], level)
             continue
         for group in range(group_count):
             start, largest = group * tensor["count"] // group_count, 0.0
