@@ -11,6 +11,7 @@ class Member(NamedTuple):
     group: int
     row_count: int
     first_pass: int = 0
+    noise_factor: float = 1.0
 
 
 class MemberFleet:
@@ -58,7 +59,8 @@ class MemberFleet:
     def draw_rows(self, client):
         generator, row_count = self._generators[client], self.members[client].row_count
         features = generator.standard_normal((row_count, self.models.shape[1]), np.float32)
-        noise = self.noise_deviation * generator.standard_normal(row_count, np.float32)
+        deviation = self.noise_deviation * self.members[client].noise_factor
+        noise = deviation * generator.standard_normal(row_count, np.float32)
         self._rows[client] = features, features @ self.coefficients[client] + noise
 
     def copy_rows(self, source, clients):

@@ -230,6 +230,66 @@ def test_distinct_clients_do_as_well_as_alone_beside_a_precise_group(
     assert np.median(ratios) < 1.15, np.round(ratios, 2)
 
 
+def test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly():
+    ratios = []
+    for seed in range(4):
+        fleet = MemberFleet([Member(min(index, 4), 400) for index in range(14)], seed, 100, 0.1, 0.05)
+        share_coefficients(fleet, 0.3)
+        fleet.learning_rates[4:] *= 0.03
+        fleet.run_passes(60)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[:4].mean())
+    assert np.mean(ratios) < 1.15, np.round(ratios, 2)
+
+
+def test_distinct_clients_with_small_models_mostly_do_as_well_as_alone_beside_a_precise_group():
+    members, ratios = create_groups(1, 10, 160) + create_groups(6, 1, 160, 1), []
+    for seed in range(24):
+        fleet = MemberFleet(members, seed, 40, 0.05)
+        share_coefficients(fleet, 0.5)
+        fleet.run_passes(50)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[10:].mean())
+    assert np.count_nonzero(np.array(ratios) > 1.5) <= 4, np.round(ratios, 1)
+
+
+@seeds
+def test_noisy_member_of_a_precise_group_does_not_draw_a_distinct_client_into_it(seed):
+    members = [Member(1, 200), Member(0, 200, noise_factor=16), *create_groups(1, 7, 200)]
+    fleet = MemberFleet(members, seed, 200, 0.03, 0.25, has_new_rows=True)
+    share_coefficients(fleet, 0.9)
+    assert fleet.sum_unlike_weights(fleet.run_passes(60))[30:, 0].mean() < 0.02
+
+
+@pytest.mark.parametrize("slow_count", [2, 3])
+def test_slow_clients_catch_up_with_their_group(slow_count):
+    members, ratios = create_groups(1, 8, 32) + create_groups(1, 5, 32, 1), []
+    for seed in range(6):
+        fleet = MemberFleet(members, seed, learning_rate=0.05, has_new_rows=True)
+        fleet.learning_rates[:slow_count] *= 0.1
+        fleet.run_passes(50)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[:slow_count].mean())
+    assert np.mean(ratios) < 0.66, np.round(ratios, 2)
+
+
+@seeds
+def test_pair_stays_separate_after_the_data_of_one_has_changed(seed):
+    fleet = MemberFleet(create_groups(1, 2, 400) + create_groups(1, 6, 400, 1), seed, 100, 0.1, 0.1)
+    fleet.run_passes(25)
+    fleet.coefficients[1] += 0.05 * np.random.default_rng(seed).normal(size=100)
+    fleet.draw_rows(1)
+    fleet.run_passes(120)
+    assert fleet.compute_errors()[0] < 1.1 * fleet.compute_errors(is_local=True)[0]
+
+
+@seeds
+def test_pair_stays_pooled_after_the_noise_of_both_has_risen(seed):
+    fleet = MemberFleet(create_groups(1, 2, 150) + create_groups(1, 6, 400, 1), seed, 100, 0.1, 0.1)
+    fleet.run_passes(25)
+    fleet.noise_deviation = 0.5
+    for client in range(2):
+        fleet.draw_rows(client)
+    assert fleet.sum_peer_weights(fleet.run_passes(60))[-10:, :2].mean() > 0.4
+
+
 @pytest.mark.parametrize(("noisy_count", "precise_count"), [(8, 5), (16, 10)])
 @pytest.mark.parametrize("rate", [0.1, 0.2, 0.5, 0.8])
 def test_noisy_clients_pool_beside_fewer_precise_ones_of_their_group(noisy_count, precise_count, rate):

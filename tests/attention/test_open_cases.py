@@ -6,7 +6,7 @@ import pytest
 from tests.attention.fleet import AttentionDriver, draw_groups
 from tests.attention.member_fleet import Member, MemberFleet
 from tests.attention.test_consensus import create_alike_task
-from tests.attention.test_independence import share_coefficients
+from tests.attention.test_independence import create_groups, share_coefficients
 from tests.attention.test_kinship import compute_error_ratios, create_task, run_upgraded_fleet
 
 
@@ -89,15 +89,47 @@ def test_distinct_clients_do_as_well_as_alone_beside_a_small_group():
     assert np.mean(ratios) < 1.15
 
 
-@expect_failure(
-    "a hardly trained group is near the origin, and so nearer to them than they are to each other"
-)
-def test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly():
-    ratios = []
-    for seed in range(4):
-        fleet = MemberFleet([Member(min(index, 4), 400) for index in range(14)], seed, 100, 0.1, 0.05)
-        share_coefficients(fleet, 0.3)
-        fleet.learning_rates[4:] *= 0.03
-        fleet.run_passes(60)
-        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[:4].mean())
-    assert np.mean(ratios) < 1.15, np.round(ratios, 2)
+def compute_mean_ratio(fleets, client_count):
+    """Return the mean error of each fleet's first `client_count` clients, over their error alone."""
+    return np.mean([(each.compute_errors() / each.compute_errors(True))[:client_count] for each in fleets])
+
+
+@expect_failure("they then look like alike, noisy clients beside a distant group")
+def test_distinct_clients_stay_separate_after_the_data_of_a_group_has_changed():
+    members = create_groups(4, 1, 200, 1) + create_groups(1, 8, 200)
+    fleets = [MemberFleet(members, seed, 100, 0.05, has_new_rows=True) for seed in range(4)]
+    for fleet in fleets:
+        share_coefficients(fleet, 0.93)
+        fleet.run_passes(30)
+        fleet.coefficients[4:] += 0.05 * np.random.default_rng(fleet.seed).normal(size=100)
+        fleet.run_passes(50)
+    assert compute_mean_ratio(fleets, 4) < 1.3
+
+
+@expect_failure("a converged group is no peer of theirs, and an isolation begins at the fourth sync")
+def test_unrelated_late_clients_are_not_averaged_in_their_first_syncs():
+    members = create_groups(4, 1, 200, 1, first_pass=15) + create_groups(1, 8, 200)
+    fleets = [MemberFleet(members, seed, 100, 0.05, has_new_rows=True) for seed in range(4)]
+    for fleet in fleets:
+        fleet.run_passes(24)
+    assert compute_mean_ratio(fleets, 4) < 1.3
+
+
+@expect_failure("the distance within a pair does not show which of the two has the noise")
+def test_precise_client_does_as_well_as_alone_beside_its_only_noisy_peer():
+    members = [Member(0, 400), Member(0, 400, noise_factor=25), *create_groups(1, 6, 400, 1)]
+    fleets = [MemberFleet(members, seed, 100, 0.03, 0.2) for seed in range(4)]
+    for fleet in fleets:
+        fleet.run_passes(50)
+    assert compute_mean_ratio(fleets, 1) < 1.3
+
+
+@expect_failure("its distance from the group, one slow pass, is as small as the noise of a member")
+@pytest.mark.parametrize("group_count", [1, 2])
+def test_slow_distinct_client_does_as_well_as_alone_beside_unrelated_groups(group_count):
+    members = [Member(0, 200), *create_groups(group_count, 6, 200, 1)]
+    fleets = [MemberFleet(members, seed, learning_rate=0.05, has_new_rows=True) for seed in range(6)]
+    for fleet in fleets:
+        fleet.learning_rates[0] *= 0.1
+        fleet.run_passes(100)
+    assert compute_mean_ratio(fleets, 1) < 1.3

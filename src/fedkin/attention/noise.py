@@ -14,6 +14,7 @@ from fedkin.attention.kernels import (
     Indexes,
     compile_kernel,
     compute_dot,
+    count_nonzero,
     find_positive_median,
     find_ranked_value,
     find_smallest,
@@ -42,7 +43,7 @@ class NoiseEstimate(NamedTuple):
     level: float
     """The typical variance of an upload around the mean of its neighbors."""
     peer_noise: float
-    """The median noise of the peers, or of precise candidates as near. It is `level` without its bounds."""
+    """The median noise of the peers, of precise candidates, or of those ahead: `level` without bounds."""
     peer_rate: float
     """The median training rate of the peers."""
     nearest_distance: float
@@ -83,27 +84,29 @@ def estimate_noise(
     precise_noise = _measure_precise_noise(
         table.rows, query, candidates, noises, peer_noises, constants, profile
     )
-    peer_noise = precise_noise if precise_noise > 0 else find_positive_median(peer_noises)
+    update_energy = compute_dot(query.update, query.update)
+    is_aligned = alignments > constants.min_peer_cosine * math.sqrt(update_energy)
+    peer_noise = find_positive_median(peer_noises)
+    # A few slow clients are each other's peers, far behind most of their group, which their updates point to.
+    leader_noises = noises * (is_aligned & (distances > max_distance))
+    if precise_noise > 0:
+        peer_noise = precise_noise
+    elif np.count_nonzero(leader_noises) > np.count_nonzero(peer_noises):
+        peer_noise = max(peer_noise, find_positive_median(leader_noises))
     # The client's distance from the initial parameters bounds the noise level, and so the harm by outliers.
     level = min(peer_noise, distances[nearest], 4 * compute_dot(query.sketch, query.sketch)) + _TINY
 
     # A sole candidate that diverges would otherwise define the unit in which it is judged.
     previous, max_own_noise = table.rows[query.client_index], math.inf
-    update_energy = compute_dot(query.update, query.update)
     own_noise = previous["noise"] + update_energy
     is_measured = previous["link_count"] and previous["noise"] > 0
     has_few_peers = np.count_nonzero(peer_noises) < MIN_MEDIAN_COUNT
     if is_measured and has_few_peers and level > constants.max_noise_growth * own_noise:
-        level = own_noise
-        # Each further upload at that distance is evidence that it is the usual one.
-        is_renewed = table.ordinals[clients[nearest]] > table.ordinals[query.client_index]
-        max_own_noise = np.float64(previous["noise"]) * (constants.noise_relaxation if is_renewed else 1.0)
+        level, max_own_noise = own_noise, np.float64(previous["noise"])
 
     # The converged clients that a late one heads for have less noise than its peers, and are no copies.
     min_distance = min(max_distance, constants.min_ahead_ratio * update_energy)
-    is_ahead = (distances > min_distance) & (
-        alignments > constants.min_peer_cosine * math.sqrt(update_energy)
-    )
+    is_ahead = is_aligned & (distances > min_distance)
     ahead_noise = find_positive_median(noises * is_ahead)
     if 0 < ahead_noise < level:
         for position in np.flatnonzero(is_ahead):
@@ -136,12 +139,14 @@ def _find_slow_members(
     energies = np.array([estimate_update_energy(rows[index]) for index in clients[peers]])
     is_slow = energies < constants.max_slow_update_ratio * distances[peers]
     slow, active, min_rate = peers[is_slow], peers[~is_slow], constants.min_rate
+    update_energy = compute_dot(query.update, query.update)
     if (
-        not (len(slow) and len(active))
+        not (len(slow) and len(active) >= constants.min_active_count)
+        or update_energy < constants.max_slow_update_ratio * find_positive_median(distances[slow])
         or profile["trajectory"]["comparison_count"] < constants.min_kinship_count
     ):
         return slow[:0]
-    own = query.sketch + _get_unblending_factor(profile, min_rate) * profile["mean_update"].astype(np.float32)
+    own = _compute_unblended_upload(profile, query.sketch, min_rate)
     max_distance = min(
         constants.max_slow_distance_ratio * _compute_median_distance(rows, clients[active], own, min_rate),
         constants.max_slow_energy_ratio * compute_dot(own, own),
@@ -181,11 +186,13 @@ def _measure_precise_noise(
     min_rate = find_positive_median(
         np.array([get_probe_rate(rows[index], constants.min_horizon_rate) for index in clients[precise]])
     )
-    own = query.sketch + _get_unblending_factor(profile, min_rate) * profile["mean_update"].astype(np.float32)
+    own = _compute_unblended_upload(profile, query.sketch, min_rate)
     peers = np.flatnonzero(peer_noises >= max_noise)
     nearest = clients[peers[find_smallest(distances[peers], _REFERENCE_COUNT)]]
     reference = _compute_median_distance(rows, nearest, own, min_rate)
     ratio = constants.unblended_distance_ratio
+    chance_ratio = math.exp(constants.distance_chance_gain / math.sqrt(count_nonzero(own) + 1))
+    max_distance = reference * max(ratio, min(chance_ratio, constants.noise_radius))
     equidistant_noises, nearer_count = np.zeros(len(clients)), 0
     max_idle_rate = constants.max_idle_rate_ratio * get_probe_rate(profile, constants.min_rate)
     max_rounding = _MAX_ROUNDING_RATIO * compute_dot(query.sketch, query.sketch)
@@ -196,14 +203,19 @@ def _measure_precise_noise(
         max_noise_distance = constants.noise_distance_gain * update_energy / profile["training_rate"]
     for index in precise:
         row = rows[clients[index]]
-        if distances[index] < ratio * reference:
-            distance = _compute_unblended_distance(row, own, min_rate)
+        if distances[index] < max_distance:
+            other = _compute_unblended_upload(row, row["sketch"], min_rate)
             # A few active clients drift away together from the idle rest of their group.
             may_be_idle = row["training_rate"] < max_idle_rate or noises[index] < max_rounding
-            min_distance = reference * (constants.min_idle_distance_ratio if may_be_idle else 1 / ratio)
-            if distance < min_distance or distances[index] < max_noise_distance:
+            min_ratio = constants.min_idle_distance_ratio if may_be_idle else 1 / ratio
+            # A slow group that is still leaving the initial parameters is nearer only since it is shorter.
+            scale = math.sqrt(compute_dot(own, own) / (compute_dot(other, other) + _TINY))
+            if min_rate < max_idle_rate and scale > 1 and _is_growing(row, constants):
+                other, min_ratio = np.float32(scale) * other, constants.min_scaled_distance_ratio
+            distance = compute_dot(other - own, other - own)
+            if distance < min_ratio * reference or distances[index] < max_noise_distance:
                 nearer_count += 1
-            elif distance < reference * ratio and not _is_idle(row, 0.0, constants):
+            elif distance < max_distance and not _is_idle(row, 0.0, constants):
                 equidistant_noises[index] = noises[index]
     count = np.count_nonzero(equidistant_noises)
     return find_positive_median(equidistant_noises) if count >= min_count and count > nearer_count else 0.0
@@ -213,25 +225,32 @@ def _measure_precise_noise(
 def _compute_median_distance(
     rows: Profiles, clients: ClientIndexes, sketch: Sketch, min_rate: float
 ) -> float:
-    distances = np.array([_compute_unblended_distance(rows[index], sketch, min_rate) for index in clients])
+    """Return the median squared distance from `sketch` to the unblended uploads of `clients`."""
+    distances = np.empty(len(clients))
+    for position, index in enumerate(clients):
+        offset = _compute_unblended_upload(rows[index], rows[index]["sketch"], min_rate) - sketch
+        distances[position] = compute_dot(offset, offset)
     return find_positive_median(distances)
 
 
 @compile_kernel
-def _compute_unblended_distance(row: Profile, sketch: Sketch, min_rate: float) -> float:
-    """Return the squared distance from `sketch` to where the client of `row` would be without its blends."""
-    upload, mean_update = row["sketch"], row["mean_update"]
-    factor, total = _get_unblending_factor(row, min_rate), np.float32(0)
+def _compute_unblended_upload(row: Profile, upload: Sketch, min_rate: float) -> Sketch:
+    """Return where the client of `row`, whose upload is `upload`, would be without its blends."""
+    # The stored horizon has a margin, which would inflate distances.
+    horizon = min(row["trajectory"]["horizon"], 1 / get_probe_rate(row, min_rate) - 1)
+    factor, mean_update = np.float32(horizon * row["mean_update_scale"]), row["mean_update"]
+    unblended = np.empty(SKETCH_SIZE, np.float32)
     for index in range(SKETCH_SIZE):
-        total += (upload[index] + factor * np.float32(mean_update[index]) - sketch[index]) ** 2
-    return np.float64(total)
+        unblended[index] = upload[index] + factor * np.float32(mean_update[index])
+    return unblended
 
 
 @compile_kernel
-def _get_unblending_factor(row: Profile, min_rate: float) -> np.float32:
-    """Return the factor of `mean_update`. The stored horizon has a margin, which would inflate distances."""
-    horizon = min(row["trajectory"]["horizon"], 1 / get_probe_rate(row, min_rate) - 1)
-    return np.float32(horizon * row["mean_update_scale"])
+def _is_growing(row: Profile, constants: AdaptiveConstants) -> bool:
+    """Return whether the mean update of `row` continues its change from the initial parameters."""
+    update, upload = row["mean_update"].astype(np.float32), row["sketch"]
+    length_product = math.sqrt(compute_dot(update, update) * compute_dot(upload, upload))
+    return compute_dot(update, upload) > constants.min_peer_cosine * length_product
 
 
 @compile_kernel
