@@ -8,7 +8,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from fedkin.cluster.etcd.maintenance import EtcdMaintenance
 from fedkin.cluster.network.peers import PeerStatus
+from fedkin.ledger.etcd.connection import EtcdError
 from fedkin.ledger.state import create_state
 from fedkin.server.maintenance import trimming
 
@@ -18,7 +20,12 @@ SERVING = PeerStatus(is_serving=True, has_joined=True, has_quorum=True)
 @pytest.fixture
 def list_trimmed_positions(monkeypatch, tmp_path):
     async def run_trimmer(
-        first_status, interval_count, own_status=SERVING, standby_status=SERVING, interval_bytes=0
+        first_status,
+        interval_count,
+        own_status=SERVING,
+        standby_status=SERVING,
+        usage_per_position=0.0,
+        missed_positions=(),
     ):
         """Run node 1 of 3. Nodes 1 and 2 sync one more position in each trim interval, and node 0 none."""
         statuses, positions = {0: first_status, 1: own_status}, []
@@ -28,9 +35,9 @@ def list_trimmed_positions(monkeypatch, tmp_path):
             positions.append(position)
 
         context = SimpleNamespace(
-            config=SimpleNamespace(node_index=1, data_path=tmp_path, etcd_quota_bytes=1000),
+            config=SimpleNamespace(node_index=1, data_path=tmp_path),
             state=create_state(3),
-            ledger=SimpleNamespace(log=SimpleNamespace(trim=trim), applied_bytes=10**6),
+            ledger=SimpleNamespace(log=SimpleNamespace(trim=trim)),
             peers=SimpleNamespace(
                 get_status=statuses.get,
                 get_statuses=statuses.copy,
@@ -38,7 +45,9 @@ def list_trimmed_positions(monkeypatch, tmp_path):
                 node_count=3,
             ),
         )
-        trimmer = trimming.LogTrimmer(context)
+        trimmer = trimming.LogTrimmer(
+            context, lambda: usage_per_position * (statuses[1].synced_position - max(positions, default=0))
+        )
 
         async def advance_time(delay_s):
             statuses[1] = statuses[2] = replace(
@@ -49,7 +58,7 @@ def list_trimmed_positions(monkeypatch, tmp_path):
                 if (position := statuses[1].synced_position + 1) > interval_count:
                     raise TimeoutError
                 statuses[1] = statuses[2] = replace(statuses[1], synced_position=position)
-                context.ledger.applied_bytes += interval_bytes
+                statuses[0] = PeerStatus() if position in missed_positions else first_status
 
         to_thread = AsyncMock(side_effect=lambda function, *arguments: function(*arguments))
         module = SimpleNamespace(sleep=advance_time, to_thread=to_thread, TaskGroup=asyncio.TaskGroup)
@@ -75,8 +84,35 @@ async def test_log_is_kept_for_a_limited_time_while_a_node_restores_a_snapshot(l
 
 async def test_log_is_not_kept_for_a_restoring_node_until_it_exceeds_the_quota(list_trimmed_positions):
     status = PeerStatus(is_restoring=True)
-    assert await list_trimmed_positions(status, 45, interval_bytes=10) == []
-    assert await list_trimmed_positions(status, 70, interval_bytes=10) != []
+    assert await list_trimmed_positions(status, 45, usage_per_position=0.01) == []
+    assert await list_trimmed_positions(status, 70, usage_per_position=0.01) != []
+
+
+@pytest.mark.parametrize("missed_positions", [[40], range(0, 300, 20)])
+async def test_missed_status_of_a_restoring_node_does_not_fill_the_log(
+    list_trimmed_positions, missed_positions
+):
+    """The quota holds 100 positions."""
+    positions = await list_trimmed_positions(
+        PeerStatus(is_restoring=True), 80, usage_per_position=0.01, missed_positions=missed_positions
+    )
+    assert positions and positions[-1] > 30
+
+
+@pytest.mark.parametrize(
+    ("errors", "failure_count", "expected_usage"), [([], 1, 0.25), ([], 2, 1), (["alarm:NOSPACE"], 0, 1)]
+)
+async def test_quota_usage_counts_the_used_pages_of_a_member_that_accepts_writes(
+    errors, failure_count, expected_usage
+):
+    member = Mock(call=AsyncMock(return_value=SimpleNamespace(alarms=[])))
+    maintenance = EtcdMaintenance(Mock(etcd_quota_bytes=1000, node_index=0), member, Mock())
+    await maintenance._reclaim_space(SimpleNamespace(db_size=700, db_size_in_use=250, errors=errors))
+    member.call.side_effect = EtcdError("member", "Maintenance/Status", "no reply", was_sent=True)
+    for _ in range(failure_count):
+        with pytest.raises(EtcdError):
+            await maintenance.get_status()
+    assert maintenance.quota_usage == expected_usage
 
 
 async def test_log_is_kept_while_a_standby_restores_a_snapshot(list_trimmed_positions):

@@ -68,7 +68,6 @@ class Ledger:
         self.recent_digests = RecentDigests()
         self.confirmed_at = -math.inf
         """The monotonic time at which the last committed report began. The state is at least that new."""
-        self.applied_bytes = 0
         self.applied_at = -math.inf
         """The monotonic time of the last entry. With a quorum, there is one about every second."""
         self._listener = listener
@@ -149,7 +148,6 @@ class Ledger:
 
     def _apply_entry(self, position: int, data: bytes) -> None:
         self.applied_at = time.monotonic()
-        self.applied_bytes += len(data)
         try:
             entry = decode_entry(data)
         except ValueError as error:  # Skipping it could lose uploads that another release has acknowledged.

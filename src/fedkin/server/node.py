@@ -161,7 +161,7 @@ class Node:
             context, is_copy=self._membership.was_copied, evict_caches=self.stand_ins.evict_caches
         )
         self._scrubber = FragmentScrubber(fragments, config)
-        self._trimmer = LogTrimmer(context)
+        self._trimmer = LogTrimmer(context, lambda: each.quota_usage if (each := self.logs.membership) else 0)
         self.stale_reads = StaleReadTracker(context)
         self.archive = ArchiveService(context, self._replica_check)
         self.usage = UsageReport(context, self.storage)

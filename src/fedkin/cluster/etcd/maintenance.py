@@ -36,6 +36,12 @@ class EtcdMaintenance:
         self._timeouts = local.timeouts
         self._leadership = leadership
         self._failure_count = 0
+        self._quota_usage = 0.0
+
+    @property
+    def quota_usage(self) -> float:
+        """The fraction of `etcd_quota_bytes` in use, or 1 during a NOSPACE alarm or without a status."""
+        return self._quota_usage if self.is_responsive else 1.0
 
     @property
     def is_responsive(self) -> bool:
@@ -67,6 +73,7 @@ class EtcdMaintenance:
     async def _reclaim_space(self, status: Any) -> None:
         _DATABASE_BYTES.set(status.db_size)
         has_alarm = any("NOSPACE" in error for error in status.errors)
+        self._quota_usage = 1.0 if has_alarm else status.db_size_in_use / self._config.etcd_quota_bytes
         if has_alarm and status.db_size > self._config.etcd_quota_bytes * 0.75:
             # db_size_in_use falls only with later writes, which the alarm refuses, or with a rewrite.
             _logger.error("etcd_quota_exceeded", size_bytes=status.db_size, setting="etcd_quota_bytes")

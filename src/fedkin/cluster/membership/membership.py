@@ -75,6 +75,11 @@ class Membership:
         """Whether the local member is a voter and its process answers."""
         return self._supervisor.is_voting if self._supervisor else self._config.node_count == 1
 
+    @property
+    def quota_usage(self) -> float:
+        """See `EtcdMaintenance.quota_usage`. The log of a single node has no quota."""
+        return self._supervisor.quota_usage if self._supervisor else 0.0
+
     def get_timeline_id(self) -> str:
         timeline = self._state_file.state.timeline
         return timeline.id if timeline else ""

@@ -78,6 +78,10 @@ class EtcdSupervisor:
     def is_voting(self) -> bool:
         return self._is_voter and self._maintenance.is_responsive
 
+    @property
+    def quota_usage(self) -> float:
+        return self._maintenance.quota_usage if self._is_voter else 1.0
+
     async def wait_until_joined(self) -> None:
         await _wait_for_first(self._has_joined.wait(), asyncio.shield(self.task))
 

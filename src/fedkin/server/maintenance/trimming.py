@@ -8,6 +8,7 @@ import asyncio
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -28,7 +29,7 @@ _BOUND_FILE_NAME = "trim-bound.1"
 _LAGGING_TRIM_COUNT = 12
 # It waits this many more for a node that copies a snapshot, which would otherwise be too old on arrival.
 _RESTORING_TRIM_COUNT = 360
-# The wait also ends after entries of this part of `etcd_quota_bytes`, at which all uploads would be refused.
+# The wait also ends while etcd uses this fraction of `etcd_quota_bytes`. A full log refuses all uploads.
 _MAX_RESTORING_QUOTA_USAGE = 0.5
 
 
@@ -43,9 +44,10 @@ def read_trim_bound(data_path: Path) -> int:
 
 
 class LogTrimmer:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, get_quota_usage: Callable[[], float]) -> None:
         self.permitted_position = 0
         self._context = context
+        self._get_quota_usage = get_quota_usage
 
     async def run(self) -> None:
         """The tasks are separate, so that a frozen disk on the first node stops no trim."""
@@ -59,8 +61,7 @@ class LogTrimmer:
         saved_bound = await asyncio.to_thread(read_trim_bound, data_path)
         min_bound = min(saved_bound or MAX_COUNTER, context.state.cluster.position)
         quorum_positions: deque[int] = deque([0], maxlen=_LAGGING_TRIM_COUNT)
-        restoring_count, start_bytes = 0, context.ledger.applied_bytes
-        max_kept_bytes = _MAX_RESTORING_QUOTA_USAGE * context.config.etcd_quota_bytes
+        restoring_count = 0
         while True:
             await asyncio.sleep(TRIM_INTERVAL_S)
             statuses = self._list_statuses()
@@ -69,12 +70,8 @@ class LogTrimmer:
                 *context.peers.get_inactive_statuses().values(),
             )
             restoring_count = restoring_count + 1 if any(each.is_restoring for each in linked_statuses) else 0
-            if not restoring_count:
-                start_bytes = context.ledger.applied_bytes
-            elif (
-                restoring_count <= _RESTORING_TRIM_COUNT
-                and context.ledger.applied_bytes - start_bytes < max_kept_bytes
-            ):
+            has_free_space = self._get_quota_usage() < _MAX_RESTORING_QUOTA_USAGE
+            if 0 < restoring_count <= _RESTORING_TRIM_COUNT and has_free_space:
                 continue
             # A log that has run out of space accepts no progress record, so heartbeats count too.
             synced_positions = [
