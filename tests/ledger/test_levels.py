@@ -2,15 +2,27 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from fedkin.attention.profiles import PROFILE_VERSION
 from fedkin.cluster.network.frames import PROTOCOL_VERSION
 from fedkin.ledger import row_types
 from fedkin.ledger.levels import FORMATS_BY_LEVEL, MAX_LEVEL
 from fedkin.ledger.outcomes import Verdict
-from fedkin.ledger.records import IncarnationRecord, LevelRecord, ProgressRecord
+from fedkin.ledger.records import (
+    CopiedModelsRecord,
+    DeletionRecord,
+    FederationRecord,
+    FenceRecord,
+    IncarnationRecord,
+    InitialChunkRecord,
+    LevelRecord,
+    ProgressRecord,
+)
+from fedkin.ledger.replacement_types import CopiedModel, ModelOrigin, RollbackPoint
 from fedkin.protocol.schema import compute_digest
 from fedkin.storage import segments
-from tests.ledger.records import LedgerDriver
+from tests.ledger.records import LedgerDriver, create_attempt_id
 
 
 def report_level(driver, index, max_level):
@@ -43,6 +55,33 @@ def test_level_rises_by_one_once_the_current_disk_of_every_node_has_reported_it(
     verdicts = [driver.apply(LevelRecord(each)).verdict for each in (level, level, level - 1)]
     assert verdicts == [Verdict.APPLIED, Verdict.DUPLICATE, Verdict.DUPLICATE]
     assert driver.cluster.level == level
+
+
+@pytest.mark.parametrize(("level", "expected_version"), [(1, 0), (2, 2)])
+def test_rollback_at_level_1_ignores_the_erasure_of_a_copied_model_as_release_0_5_0_does(
+    level, expected_version
+):
+    """Only level 2 erases a client without an upload, but a backup can bring its row to level 1."""
+    driver = LedgerDriver(1)
+    client, history = driver.federation.clients["a"], driver.federation.lifecycle.history_key
+    driver.cluster.level, client.base_version, client.erasure_base_version = level, 2, 2
+    driver.apply(FenceRecord("f", history, 0, "id", RollbackPoint(1, 1, 1, 1), b"\x80", 0.0))
+    copy = CopiedModel(0, 2, ModelOrigin("rollback", 0, 2, True), "", [], [])
+    assert driver.apply(CopiedModelsRecord("f", history, [copy], 1, 1)).verdict is Verdict.APPLIED
+    assert (client.base_version, client.erasure_base_version) == (3, expected_version)
+
+
+@pytest.mark.parametrize("name", ["f", "unused"])
+def test_finalization_restores_the_replacement_flag_that_release_0_5_0_drops(name):
+    driver = LedgerDriver(1)
+    driver.cluster.level, federation, attempt_id = 1, driver.federation, create_attempt_id(0)
+    tensors, digest = federation.definition.tensors, federation.definition.initial_digest
+    driver.apply(DeletionRecord("f"))
+    driver.apply(InitialChunkRecord(attempt_id, 0, bytes(8)))
+    driver.apply(FederationRecord(attempt_id, name, tensors, digest, federation.settings, None, "source"))
+    report_level(driver, 0, 2)
+    assert driver.apply(LevelRecord(2)).verdict is Verdict.APPLIED
+    assert driver.machine.state.federations[name].lifecycle.is_replacement == (name == "f")
 
 
 def test_no_format_changes_without_a_level():

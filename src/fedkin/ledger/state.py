@@ -198,9 +198,9 @@ class Lifecycle(msgspec.Struct, array_like=True):
     copied_model_count: int = 0
     rollback_log: list[LoggedRollback] = []
     is_replacement: bool = False
-    """Whether its import replaced a federation. No rule may read it, since release 0.5.0 drops it."""
+    """Whether its import replaced a federation. Release 0.5.0 drops it: see `derive_replacement_flag`."""
     source_endpoints: list[str] = []
-    """See `PhaseStatus`. No rule may read it or the following fields either."""
+    """See `PhaseStatus`. No rule may read it or the following fields, since release 0.5.0 drops them."""
     skipped_claim_index: int | None = None
     """Of the latest continuous backup, if its import was asked for a previous one."""
     overriding_setting_names: list[str] = []

@@ -159,6 +159,8 @@ class StateMachine:
                 if (verdict := levels.apply_level(state.cluster, record)) is Verdict.APPLIED:
                     for federation in state.federations.values():
                         erasure.complete_erasures(state, changes, federation)
+                        if record.level == 2:
+                            levels.derive_replacement_flag(changes, federation)
                 return Outcome(verdict)
             case ResizeRecord():
                 return Outcome(resize.apply_resize(state.cluster, record))

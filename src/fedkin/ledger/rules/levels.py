@@ -1,8 +1,8 @@
 """The rule that raises the cluster's level."""
 
-from fedkin.ledger.outcomes import Verdict
+from fedkin.ledger.outcomes import Changes, Verdict
 from fedkin.ledger.records import LevelRecord
-from fedkin.ledger.state import ClusterState
+from fedkin.ledger.state import ClusterState, Federation
 
 
 def list_unprepared_nodes(cluster: ClusterState, level: int) -> list[int]:
@@ -21,3 +21,11 @@ def apply_level(cluster: ClusterState, record: LevelRecord) -> Verdict:
         return Verdict.PREDECESSOR_CHANGED
     cluster.level = record.level
     return Verdict.APPLIED
+
+
+def derive_replacement_flag(changes: Changes, federation: Federation) -> None:
+    """A node that ran release 0.5.0 has dropped `is_replacement`. Each replacement reuses a name."""
+    lifecycle = federation.lifecycle
+    if lifecycle.generation <= 1 and lifecycle.is_name_reused:
+        lifecycle.is_replacement = True
+        changes.federation_names.add(federation.name)

@@ -300,7 +300,9 @@ def _set_model(
     if not model:
         if state.cluster.level >= 2:
             client.retire_base_version()
-        client.erasure_base_version = client.first_unerased_version
+        # A backup can have a client that was erased without an upload, which release 0.5.0 ignores.
+        has_erasure = state.cluster.level >= 2 or client.erased_sequence
+        client.erasure_base_version = client.first_unerased_version if has_erasure else 0
         client.base_version = copy.expected_version + 1
     profile = (copy.profile or client.profile) if upload else b""
     client.upload, client.model, client.profile, client.has_erased_input = upload, model, profile, False
