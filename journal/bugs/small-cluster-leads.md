@@ -12,7 +12,9 @@
 | etcd 3.6 and 3.5.16 could found a new log together, since the prerequisite of 3.6 was compared only with members that had started | It is compared with the installed releases too. Only the rule was tested | `test_new_log_is_not_founded_beside_a_release_that_lacks_the_prerequisite` |
 | etcd 3.6 refused to found a log beside 3.5.30, whose patch release was recorded only once it voted, which needed that quorum | A founder has no data to repair, so it records its patch release at its start | `test_new_cluster_with_3_6_starts_beside_a_founder_that_has_the_prerequisite` |
 | A copy of the history started again forever if one piece took longer than both retentions, after which the sender rewrites a piece with the receipts of latest uploads | The sender rewrites no piece for its expiry until 10 s after a peer's last read. Erasures and merges continue | `test_copy_of_a_piece_ends_although_it_takes_longer_than_the_retention` |
+| After that fix, a peer that repeated its copy forever, as on a full disk, stopped the sender's expiry | The expiry runs at least every 30 minutes, which can restart the copy of one piece | `test_copy_that_repeats_forever_postpones_the_expiry_for_a_limited_time` |
 | An upload that expired or was erased during its read got the message about lost disks | The node passes a read barrier and checks the retention again before it reports a loss | `test_upload_that_expires_during_its_read_gets_the_error_of_an_expired_one` |
+| So did an earlier version whose input expired during its blend | The same check | `test_version_whose_input_expires_during_its_read_gets_the_error_of_an_expired_one` |
 | At the system's limit of threads, a lookup in the history answered 500 | Its two executors start a thread each at once, and wait for that one | `test_lookups_wait_for_their_threads_at_the_limit_of_threads` |
 | A bit that turned a row of the ledger into text was not rewritten, since Python's error has no SQLite code | That error counts as damage | `test_damage_that_the_scrub_or_an_export_finds_is_repaired` |
 | A delayed record of a read from before an erasure counted as the readmitted client's first read, after which erased training without a base version is accepted | From level 2, the version must reach the erasure's floor | `test_delayed_read_of_an_erased_model_is_no_read_since_the_erasure` |

@@ -102,3 +102,20 @@ async def test_copy_of_a_piece_ends_although_it_takes_longer_than_the_retention(
     names = await pass_retention()
     monkeypatch.setattr(maintenance, "_COPY_IDLE_TIMEOUT_S", 0)
     assert await pass_retention() != names
+
+
+async def test_copy_that_repeats_forever_postpones_the_expiry_for_a_limited_time(tmp_path, monkeypatch):
+    now_s = 0.0
+    monkeypatch.setattr(maintenance, "MAX_JOURNAL_ROWS", 1)
+    monkeypatch.setattr(maintenance, "time", Mock(monotonic=lambda: now_s))
+    sender = open_replica(tmp_path / "sender")
+    driver = LedgerDriver(3, sender.machine, upload_retention_s=2, history_retention_s=2)
+    add_syncs(driver, [1, 2])
+    piece_names = []
+    for now_s in (0, 1700, 1900, 2000):
+        sender.database.history_maintenance.copied_at_s = now_s
+        driver.advance_time(20)
+        await sender.write_checkpoint()
+        run_maintenance(sender)
+        piece_names.append([each.info.name for each in sender.database.history.store.view.list_pieces()])
+    assert piece_names[0] == piece_names[1] != piece_names[2] == piece_names[3]

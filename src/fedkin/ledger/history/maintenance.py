@@ -36,6 +36,8 @@ _MIN_JOURNAL_EXPIRY_INTERVAL_S = 5.0
 _CHECKED_JOURNAL_ROWS_PER_S = 20
 """It sets the interval at which the journal is rewritten if it has expired rows."""
 _COPY_IDLE_TIMEOUT_S = 10.0
+_MAX_EXPIRY_DELAY_S = 1800.0
+"""A peer with a full disk repeats its copy forever."""
 _NO_ERASURES: Mapping[bytes, Erasure] = {}
 
 
@@ -48,6 +50,7 @@ class HistoryMaintenance:
         self.copied_at_s = -math.inf
         """The monotonic time at which a peer last read a piece. A rewrite would restart its copy."""
         self._store = store
+        self._expiry_finished_at_s = time.monotonic()
         self._journal_checked_at_s = time.monotonic()
         self._purged_erasures: dict[str, Mapping[bytes, Erasure]] = {}
         """By the name of a piece, the erasures of which it has no row."""
@@ -215,10 +218,15 @@ class HistoryMaintenance:
         return True
 
     def _expire_rows(self, change: Change) -> bool:
-        if time.monotonic() - self.copied_at_s < _COPY_IDLE_TIMEOUT_S:
+        now_s = time.monotonic()
+        is_copying = now_s - self.copied_at_s < _COPY_IDLE_TIMEOUT_S
+        if is_copying and now_s - self._expiry_finished_at_s < _MAX_EXPIRY_DELAY_S:
             return False
         pieces = (each for each in change.view.list_pieces() if is_expiry_due(change.view, each))
-        return self._rewrite_runs(change, ([each] for each in pieces if self._is_rewritable(each)))
+        had_work = self._rewrite_runs(change, ([each] for each in pieces if self._is_rewritable(each)))
+        if not had_work:
+            self._expiry_finished_at_s = now_s
+        return had_work
 
     def _merge_pieces(self, change: Change) -> bool:
         return self._rewrite_runs(change, filter(None, map(self._find_merge, change.view.pieces.values())))

@@ -186,13 +186,22 @@ class ModelReader:
         if not model or model.blend.digest != digest:
             return None
         inputs = await self._find_inputs(runtime, model)
+        if not self._are_retained(runtime, inputs):
+            return None
+        try:
+            return await self._blend_inputs(runtime, model, inputs)
+        except UploadLostError:  # The holders may have deleted an input since the check.
+            await self._context.ledger.wait_until_current()
+            if self._are_retained(runtime, inputs):
+                raise
+            return None
+
+    def _are_retained(self, runtime: FederationRuntime, inputs: list[Upload]) -> bool:
         clients = runtime.federation.clients
-        if not all(
+        return all(
             self._context.is_retained(each) and each.sequence > clients[each.client_id].erased_sequence
             for each in inputs
-        ):
-            return None
-        return await self._blend_inputs(runtime, model, inputs)
+        )
 
     async def _recompute_or_replace_model(
         self, runtime: FederationRuntime, client: Client
