@@ -65,6 +65,16 @@ def test_single_peak_of_the_only_earlier_year_does_not_recur():
     check_order(means, len(PRODUCTS), 0.15)
 
 
+@mark_known_issue("only the last 16 weeks tell how far earlier years repeat, and they have no peak")
+def test_product_peak_of_three_earlier_years_recurs():
+    means = create_means(1250)
+    for year in range(4):
+        means[1250 - 365 * year :][:12, 0] *= 6
+    table = FeatureTable(create_history(means[:-7, :8], 0))
+    order = forecast_demand(INITIAL_PARAMETERS, table, 7)[:, 0].sum()
+    check_behavior(abs(order / 840 - 1) < 0.25, f"the order is {order:.0f}, expected 840")
+
+
 @mark_known_issue("training takes the missing sales for a fall of the whole store")
 def test_missing_product_does_not_raise_the_other_orders_of_a_weekly_store():
     history = create_history(np.full((40, 8), 100.0), 0, period_days=7)
