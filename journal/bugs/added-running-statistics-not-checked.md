@@ -27,3 +27,6 @@ It is now the root mean square of the variances, which hides at most 62 times (b
 **The first client of a later shape** was compared only with itself after the second repair, as an independent tester (a model) of the forecast agent found: its peers got a variance of 142,000 for 1.
 The last two bytes of that padding now hold both levels without the latest extension's layers, which is what the previous shape has. Applying the plain levels instead would have excluded healthy upgraded clients again.
 Test: `test_first_clients_of_a_later_shape_are_neighbors_unless_outliers`.
+
+**A lengthened tensor** counted whole in those earlier levels, as an independent tester (a model) of the weights found. Clients of the previous shape gave upgraded peers no weight for rows that they lack, where 0.5.0 gave 0.35.
+The earlier levels now cover the elements that the tensor had before the latest extension. Test: `test_lengthened_statistics_are_compared_on_the_shared_rows`.

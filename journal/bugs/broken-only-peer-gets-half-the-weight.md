@@ -6,7 +6,7 @@
 
 **Cause.** With one candidate, the median noise is that candidate's own. The outlier defined the unit in which it was judged.
 
-**Fix.** If one or two peers have over 8 times the client's previous noise plus its squared update, that sum is the noise level. The client's noise then grows by a tenth for each new upload of the peer, so a lasting change is accepted in the end.
+**Fix.** If one or two peers have over 8 times the client's previous noise plus its squared update, that sum is the noise level. The client's stored noise cannot rise meanwhile. At first it could, which [merged changed pairs](pair-merges-again-after-data-change.md).
 
 **Failed attempts.** A level of 16 times that sum left enough weight for an RMSE of 0.16 to 0.20. A growth of 2 or 1.25 for each upload accepted the peer before it had recovered.
 

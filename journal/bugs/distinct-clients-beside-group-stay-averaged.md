@@ -45,7 +45,7 @@ The figures are for distinct clients in 120 development fleets: 3.09 before, 1.3
 
 **Still open.** Distinct clients that are over twice as many as the group stay averaged, as with 0.5.0.
 That is [the case without a group](distinct-clients-stay-averaged.md).
-Three of the 100 fleets are still far worse than with 0.5.0, at 1.4 to 6.8 times the error alone, and 18 are better. All three have 50 parameters, where chance probably moves a distance beyond the factor of 1.5, so that single syncs blend.
+[Small models and slow groups](distinct-clients-beside-slow-group-or-in-small-models.md) needed a further fix.
 
 **Tests.** In `tests/attention/test_independence.py`: `test_distinct_clients_that_share_a_part_of_their_model_separate_beside_a_group` and `test_distinct_clients_do_as_well_as_alone_beside_a_precise_group`.
 `test_three_clients_with_the_same_rows_do_not_separate_many_alike_ones` guards the required count, and `test_idle_rest_of_their_group_does_not_separate_active_clients` that bound.

@@ -30,6 +30,6 @@ With [the repair for noisy clients](distinct-clients-beside-group-stay-averaged.
 | The fix without the bound on the model's share | A hardly trained group is near the origin, and so nearer to distinct clients too: 1.0 to 2.2 in one fleet |
 
 **Still open.** A single active client has no other peer to measure, and clients that were the only fast ones from the start can still lose each other.
-Distinct clients beside a group that has trained slowly from the start stay averaged in some fleets, at up to 5.7 times their error alone, where 0.5.0 separated them. That predates this fix. Expected failure: `test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly`.
+Since [a later repair](noisy-member-displaces-precise-group.md), two active clients are too few as well.
 
 **Test.** `test_active_clients_keep_each_other_while_most_of_their_group_trains_slowly`.

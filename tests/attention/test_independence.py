@@ -259,7 +259,10 @@ def test_noisy_member_of_a_precise_group_does_not_draw_a_distinct_client_into_it
     assert fleet.sum_unlike_weights(fleet.run_passes(60))[30:, 0].mean() < 0.02
 
 
-@pytest.mark.parametrize("slow_count", [2, 3])
+SLOW_MAJORITY = pytest.mark.xfail(strict=True, reason="the clients ahead must outnumber the slow peers")
+
+
+@pytest.mark.parametrize("slow_count", [2, 3, pytest.param(5, marks=SLOW_MAJORITY)])
 def test_slow_clients_catch_up_with_their_group(slow_count):
     members, ratios = create_groups(1, 8, 32) + create_groups(1, 5, 32, 1), []
     for seed in range(6):
@@ -267,7 +270,7 @@ def test_slow_clients_catch_up_with_their_group(slow_count):
         fleet.learning_rates[:slow_count] *= 0.1
         fleet.run_passes(50)
         ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[:slow_count].mean())
-    assert np.mean(ratios) < 0.66, np.round(ratios, 2)
+    assert np.mean(ratios) < (0.66 if slow_count <= 3 else 0.8), np.round(ratios, 2)
 
 
 @seeds
