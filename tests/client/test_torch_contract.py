@@ -280,3 +280,36 @@ def test_new_module_with_a_further_initialization_is_replaced_without_an_error(
     nn.init.xavier_uniform_(restarted.weight)
     TorchAdapter(client, restarted)
     assert torch.equal(restarted.weight, module.weight)
+
+
+def test_keep_module_false_refuses_only_training_that_follows_the_rollback(federation):
+    adapter = train_and_sync(federation.create_client(), module := Network())
+    expected, round_id = module.body[0].weight.clone(), adapter.model.receipt.round_id
+    train_module(module)
+    adapter.sync()
+    checkpoint = create_checkpoint(module)
+    federation.cluster.admin.rollback_federation(federation.name, confirm=federation.name, to_round=round_id)
+    for _ in range(2):
+        restarted = restart(federation, load_checkpoint(checkpoint), keep_module=False)
+        assert torch.equal(restarted.body[0].weight, expected)
+    train_module(restarted)
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, load_checkpoint(create_checkpoint(restarted)), keep_module=False)
+
+
+def test_seeded_module_is_accepted_after_an_interrupted_first_fit(single_node, create_federation):
+    def create_module():
+        torch.manual_seed(0)
+        return Network()
+
+    def raise_interrupt(*arguments):
+        raise KeyboardInterrupt
+
+    federation = create_federation(single_node, export_parameters(create_module()))
+    adapter = TorchAdapter(client := federation.create_client(), module := create_module(), keep_module=False)
+    with pytest.raises(KeyboardInterrupt):
+        adapter.fit(lambda module, _: train_module(module), raise_interrupt, 10)
+    create_checkpoint(module)
+    restarted = restart(federation, create_module(), keep_module=False)
+    assert restarted.head.bias.tolist() == client.get_model().parameters["head.bias"].tolist()
+    assert not torch.equal(restarted.head.bias, module.head.bias)

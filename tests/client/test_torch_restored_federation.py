@@ -81,3 +81,9 @@ def test_restore_that_loses_no_upload_needs_no_argument(federation, tmp_path):
     transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
     admin.resume_federation(federation.name, confirm=federation.name, keep_training=True)
     assert_state(restart(federation), copy_state(module))
+
+
+def test_keep_module_false_replaces_the_checkpoint_of_a_lost_sync(federation, tmp_path):
+    module, backup_state, _ = restore_first_of_three_syncs(federation, tmp_path / "backup")
+    restarted = restart(federation, load_checkpoint(create_checkpoint(module)), keep_module=False)
+    assert torch.equal(restarted.body[0].weight, backup_state["body.0.weight"])

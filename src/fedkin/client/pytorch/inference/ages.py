@@ -32,6 +32,7 @@ class ValueAges:
         )
         self._log, self._start_values = CheckpointLog(directory.path), StartValues(directory.path)
         self._sequence = sequence = model.get_upload_sequence()
+        self._rollback_version = model.rollback_version
         self._is_upload_lost = directory.state.acknowledged_sequence > sequence and not model.is_stale
         self._parameters: dict[str, torch.Tensor] = {}
         self._buffers = compute_state_digests(structure.list_extra_state_layers())
@@ -64,9 +65,16 @@ class ValueAges:
         return {name for name, value in values.items() if id(value) in newer_ids}
 
     def list_newer_parameters(self) -> list[str]:
-        """Return the parameters that a checkpoint has had since the last sync, with other values than it."""
+        """Return the parameters that a checkpoint has had since the last sync, with other values than it.
+
+        The model of a restore or a rollback lacks the values of the last sync, which a checkpoint may have.
+        """
+        if self._is_upload_lost or self._start_values.has_first_values(self._parameters):
+            return []
         synced = self._cloud | self._saved.tensors
         names = self._log.find_recorded_names(self._sequence, self._parameters, []) & synced.keys()
+        if self._rollback_version:
+            names &= self._log.find_names_after_rollback(self._rollback_version, self._parameters)
         return sorted(name for name in names if not has_equal_values(self._parameters[name], synced[name]))
 
     def check_other_values(self, newer_names: set[str], extra_state_names: set[str]) -> None:

@@ -64,6 +64,12 @@ class StartValues:
             with suppress(OSError, RuntimeError), open_atomically(self._path, 0o600) as file:
                 torch.save((self._samples, self._digests, self._fixed_names, self._write_counts), file)
 
+    def has_first_values(self, parameters: Mapping[str, torch.Tensor]) -> bool:
+        return all(
+            name in self._samples and torch.equal(_take_sample(parameter), self._samples[name])
+            for name, parameter in parameters.items()
+        )
+
     def has_buffer_changed(self, name: str, buffer: torch.Tensor) -> bool:
         return name in self._digests and self._digests[name] != compute_tensor_digest([buffer])
 

@@ -1,0 +1,18 @@
+# `keep_module=False` refused values that were not newer
+
+**Found by** an independent tester (a model) of the clients. Release 0.5.0 only warns.
+
+**Symptom.** Every start raised `ConfigurationError` for "a checkpoint that is newer than the last sync", in two cases:
+
+1. The checkpoint was that of the last sync, and the federation had been rolled back or restored.
+2. The module was new and seeded, the first `fit` had been interrupted, and the program had saved a checkpoint on its exit.
+
+**Cause.** The refusal takes values for newer if a `state_dict()` has read them since the last upload, and they differ from the cloud model. In the first case the cloud model is no longer the last sync. In the second, `fit` has returned the module to its values from before the upload.
+
+**Fix.** After a rollback only values that were read after an adapter had loaded it count. After the loss of the last upload none do, and neither does a module that has all values of the first start.
+
+**Rejected.** Recording unchanged values under the earlier sequence works for each layer separately, so without `keep_module` it would mix two models.
+
+**Cost.** Between a restore that lost the last upload and the next upload, `keep_module=False` replaces a newer checkpoint's values in the module, as 0.5.0 does.
+
+**Tests.** `test_keep_module_false_refuses_only_training_that_follows_the_rollback`, `test_keep_module_false_replaces_the_checkpoint_of_a_lost_sync` and `test_seeded_module_is_accepted_after_an_interrupted_first_fit`.
