@@ -20,3 +20,28 @@ The runs, each `python -m faults run` on four cores, after the change to late bl
 `fail_reads` attaches `strace -f` to every thread, which stops it at each system call, and runs an audit. With all three nodes traced, even the median status request
 takes 0.13 to 0.32 s instead of 0.01 s, and it reads no segment. Four such episodes alone gave one late sync, both before (3.9 s) and after (4.5 s) the change. So I take those for
 the injector's cost on few cores.
+
+## Release 0.5.1
+
+The long runs on three and five nodes had no violation, but 44 and 28 syncs took over 3 s. Nothing was changed for them.
+
+**`fail_reads`** had 33 and 15 of them (up to 7.2 and 6.6 s). All but 7 fell into episodes on every node. In the episodes on a minority that had a late sync, the median status request took
+1.3 to 2.6 s on a traced node, and 0.01 to 0.03 s on the others. A control separates the tracer from the errors. It ran three episodes on all three nodes for each row, with 100 clients at 50 syncs/s on two cores:
+
+| The injector runs | Median status request | Median sync request | Longest sync request |
+|---|---|---|---|
+| The audit | 0.011 s | 0.024 s | 0.31 s |
+| The audit and `strace`, which injects nothing | 0.108 s | 0.251 s | 1.03 s |
+| The audit and `strace` with read errors | 0.149 s | 0.375 s | 4.49 s |
+
+So the tracer alone slows a node tenfold. The errors add half of that again, and the longest requests. Whether they would cause a late sync without the tracer is not shown:
+that needs an injector that stops no thread, such as a device-mapper target. No sync of the control took over 3 s with its retries on other nodes.
+
+**`combined`** had the other 11 and 13 (up to 4.0 s). They fell into one episode of each run, after its faults had ended. The two clusters shared only the machine and its disk, and slowed down in the same seconds:
+
+| Second | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Median sync request on three nodes, in s | 0.39 | 1.91 | 1.42 | 0.67 | 0.40 | 0.28 | 0.40 | 0.53 | 0.55 | 2.46 | 1.77 | 1.02 | 0.33 |
+| On five nodes | 0.33 | 1.83 | 1.16 | 0.67 | 0.29 | 0.20 | 0.33 | 0.53 | 0.42 | 2.28 | 1.34 | 0.72 | 0.27 |
+
+So the machine stalled. Which of its resources did was not recorded.
