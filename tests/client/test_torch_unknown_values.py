@@ -249,6 +249,9 @@ def test_second_adapter_after_a_failed_sync_has_the_training_without_an_argument
     proxy.is_refusing = not is_applied
     with pytest.raises(OutcomeUnknownError if is_applied else UploadRefusedError):
         adapter.sync()
+    if not is_applied:
+        with pytest.raises(ConfigurationError, match="failed sync"):
+            restart(federation, module, keep_module=False)
     assert_state(restart(federation, module), expected)
 
 

@@ -382,9 +382,9 @@ class TorchAdapter(Generic[Module]):
             plan.keep_values(newer_names := ages.find_newer_names(set(plan.mismatches)))
         elif (names := ages.list_newer_parameters()) and not self._is_private_model(structure, names):
             raise ConfigurationError(
-                f"keep_module=False would replace {names[:10]}, which come from a checkpoint that is newer "
-                "than the last sync. Pass keep_module=True after loading a checkpoint, or a new module to "
-                "discard these values"
+                f"keep_module=False would replace {names[:10]}, which come from a checkpoint or a failed "
+                "sync(), and are newer than the last sync. Pass keep_module=True to keep these values, or a "
+                "new module to discard them"
             )
         if plan.mismatches and not keep_unsaved_tensors:
             causes = [f"{name!r} {cause}" for name, cause in plan.mismatches.items()]
