@@ -26,6 +26,7 @@ Undoing 71d37b2b was no option: it would bring back nine bugs, and lose the gain
 | A noisy group beside a precise one, with 30 to 100 parameters | 0.955 | 0.897 | 0.897 |
 
 Alone, on development fleets, the scaling took the second row from 2.06 to 1.29, and the bound the third from 1.31 to 1.09. With a lower bound of 1 / 1.5, the two together changed none of the 210 generated fleets.
+All repairs together change 11 of those, each by under 3%, and the errors of the 11 held-out fleets by at most 0.001.
 
 **Left.** Nine fleets of the second row and two of the third are over 10% worse than with 0.5.0, and three of each are better. A slow group blends with the distinct clients, which probably makes it resemble their mean.
 With 3 to 20 parameters, development fleets have 1.16, against 1.25 before and 1.05 with 0.5.0.
