@@ -142,3 +142,52 @@ def test_fit_discards_its_start_although_another_process_has_read_the_model(clus
 
     client.fit(train, lambda parameters, row_indexes: 0.0, ROW_COUNT, parameters=model.parameters)
     assert get_latest_value(cluster, name, "w") == 2
+
+
+def fit_from_value(client, value):
+    return client.fit(
+        lambda parameters, row_indexes: {"w": parameters["w"] + 1},
+        lambda parameters, row_indexes: 0.0,
+        ROW_COUNT,
+        parameters={"w": np.full(4, value, "float32")},
+    )
+
+
+@pytest.mark.parametrize("rollback_count", [1, 2])
+@pytest.mark.parametrize("step", ["fit", "upload", "sync"])
+def test_client_that_has_never_connected_brings_a_trained_model(cluster, name, step, rollback_count):
+    client = create_client(cluster, name, {"w": np.zeros(4, "float32")})
+    for _ in range(rollback_count):
+        prepare_rollback(cluster, name)()
+    assert cluster.admin.get_client_status(name, "store").rollback_version == rollback_count
+
+    if step == "fit":
+        fit_from_value(client, 6)
+    else:
+        getattr(client, step)({"w": np.full(4, 7, "float32")})
+
+    assert get_latest_value(cluster, name, "w") == 7
+
+
+@pytest.mark.parametrize("step", ["fit", "upload"])
+@pytest.mark.parametrize("origin", ["upload", "like"])
+def test_client_without_its_state_cannot_bring_a_replaced_model(
+    cluster, name, tmp_path, caplog, origin, step
+):
+    client = create_client(cluster, name, {"w": np.zeros(4, "float32")})
+    roll_back, replaced = prepare_rollback(cluster, name), {"w": np.full(4, 100, "float32")}
+    if origin == "like":
+        cluster.create_client(name, "source").sync(replaced)
+        cluster.admin.set_first_model(name, "store", like="source")
+    else:
+        client.sync(replaced)
+    roll_back()
+
+    with Client(client.credentials, tmp_path) as stateless_client:
+        if step == "fit":
+            fit_from_value(stateless_client, 100)
+            assert get_latest_value(cluster, name, "w") == 1
+            assert "fit discards the argument parameters" in caplog.text
+        else:
+            with pytest.raises(ModelReplacedError):
+                stateless_client.upload(replaced)

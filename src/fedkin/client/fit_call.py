@@ -1,6 +1,7 @@
 """The steps of `fit` before and after its sync, for both `Client` and `AsyncClient`."""
 
 import dataclasses
+import logging
 import time
 from collections.abc import Mapping
 
@@ -24,6 +25,8 @@ from fedkin.protocol.files import create_directory
 from fedkin.protocol.messages import Receipt
 from fedkin.protocol.schema import DTYPES, Parameters, Schema, compute_digest
 from fedkin.protocol.shapes import fill_parameters
+
+_logger = logging.getLogger("fedkin.client")
 
 
 class FitCall:
@@ -214,7 +217,11 @@ class FitCall:
         """After a rollback, nothing but the local tensors may descend from the replaced versions."""
         header, state = self._header, self._directory.state
         base_version = state.base_version if self._base_version is None else self._base_version
-        if base_version is not None and base_version < state.rollback_version:
+        if self._start and base_version is not None and base_version < state.rollback_version:
+            _logger.warning(
+                "fit discards the argument parameters: a rollback or an erasure has replaced version %d",
+                base_version,
+            )
             self._start = {}
         if header.rollback_version < state.rollback_version:
             if self._find_applied_upload(model):

@@ -160,7 +160,9 @@ class ClientStatus(Struct, frozen=True, omit_defaults=True):
     rollback_version: int = 0
     """The version that the client's last rollback has assigned, or 0."""
     has_unread_rollback: bool = False
-    """Whether no process of the client has read that version or a later one."""
+    """Whether no process of the client has read that version or a later one.
+
+    It is false for a client without uploads whose versions all have the initial parameters."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):
