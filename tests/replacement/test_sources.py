@@ -3,9 +3,10 @@
 import pytest
 
 from fedkin import Client, ExpiredError
+from fedkin.ledger.rules.replacement import MAX_REPLACEMENT_COUNT
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
-from tests.replacement.fleet import Fleet, list_contents
+from tests.replacement.fleet import Fleet, list_contents, list_input_ids
 from tests.transfer.commands import run_command
 
 
@@ -107,3 +108,77 @@ def test_exact_rollback_does_not_pass_for_one_to_an_earlier_expired_point(cluste
     status = fleet.roll_back(to_round=early_round_id, allow_expired=True)
     assert (status.client_count, status.inexact_count) == (1, 1)
     assert not fleet.clients[0].get_model().lineage
+
+
+def expire_lineage(cluster, name, version):
+    cluster.admin.update_settings(name, {"history_retention_s": 0})
+    wait_until(lambda: is_lineage_expired(cluster, name, version), "the lineage expires", 90)
+    cluster.admin.update_settings(name, {"history_retention_s": 3600})
+
+
+def create_averaging_fleet(cluster, name):
+    """Each model has the latest uploads of all three clients."""
+    return Fleet(cluster, name, 3, weighting_rule="fedamp", rule_parameters={"sigma": 1e9, "alpha": 1e8})
+
+
+def create_first_model(cluster, name, client_id, source_id):
+    cluster.admin.enroll_clients(name, [client_id], like=source_id)
+    return cluster.admin.get_lineage(name, client_id, cluster.admin.get_client_status(name, client_id).version)
+
+
+def list_sequences(model):
+    return {(entry.client_id, entry.sequence) for entry in model.lineage}
+
+
+def test_first_model_has_no_discarded_upload_after_the_lineage_has_expired(cluster, name):
+    fleet = create_averaging_fleet(cluster, name)
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(1)
+    assert ("store-0", 3) in list_sequences(fleet.models[2])
+    fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+    fleet.run_rounds(1, indexes=[1])
+    assert ("store-0", 2) in list_sequences(fleet.models[1])
+    fleet.run_rounds(2, indexes=[0])
+    expire_lineage(cluster, name, 4)
+
+    model = create_first_model(cluster, name, "first", "store-2")
+    assert list_input_ids(model) == {"store-1", "store-2"}
+    assert not model.replacement.is_exact
+    # This source was built after the rollback, from the upload that it has restored.
+    assert create_first_model(cluster, name, "second", "store-1").digest == fleet.models[1].digest
+
+
+def test_first_model_keeps_the_restored_upload_of_a_current_model(cluster, name, tmp_path):
+    fleet = Fleet(cluster, name, 1)
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=round_id)
+    (source,) = fleet.read_models()
+    run_command(cluster, "federation", "backup", name, tmp_path / "backup")
+    run_command(cluster, "federation", "restore", tmp_path / "backup", "--replace", input_text=f"{name}\n")
+    run_command(cluster, "federation", "resume", name, "--keep-training", "--take-over", "--confirm", name)
+    expire_lineage(cluster, name, source.version)
+
+    assert create_first_model(cluster, name, "new", "store-0").digest == source.digest
+
+
+def test_first_model_has_no_upload_that_a_forgotten_rollback_has_discarded(cluster, name):
+    fleet = create_averaging_fleet(cluster, name)
+
+    def roll_back_one_sync():
+        round_id = fleet.run_rounds(2, indexes=[0])
+        fleet.run_rounds(1, indexes=[0])
+        fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+
+    roll_back_one_sync()  # A client's first replacement is never forgotten.
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(1)
+    assert "store-0" in list_input_ids(fleet.models[2])
+    fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+    for _ in range(MAX_REPLACEMENT_COUNT - 1):
+        roll_back_one_sync()
+
+    assert "store-0" not in list_input_ids(create_first_model(cluster, name, "first", "store-2"))
+    fleet.run_rounds(1, indexes=[2])
+    assert "store-0" in list_input_ids(fleet.models[2])
+    assert create_first_model(cluster, name, "second", "store-2").digest == fleet.models[2].digest

@@ -4,6 +4,7 @@ from typing import Literal
 
 from fedkin.ledger.outcomes import Verdict
 from fedkin.ledger.records import CopiedModelsRecord
+from fedkin.ledger.rules.replacement import MAX_REPLACEMENT_COUNT
 from fedkin.ledger.state import Client, Federation, Upload
 from fedkin.protocol.errors import ConflictError, OutcomeUnknownError, UnavailableError
 from fedkin.server.operations.history import HistoryFinder
@@ -53,8 +54,11 @@ class FirstModels:
         inputs = await self._history.find_inputs(runtime, model)
         if kind and not (inputs and source.model == model):
             return False
+        last_round_id = max((each.round_id for each in inputs or ()), default=0)
         uploads = {
-            each.upload_id: each for each in inputs or () if not await self._is_discarded(runtime, each)
+            each.upload_id: each
+            for each in inputs or ()
+            if not await self._may_be_discarded(runtime, each, last_round_id)
         }
         owners = (federation.clients[each.client_id] for each in uploads.values())
         if client.version != version or any(each.is_fenced for each in owners):
@@ -70,11 +74,20 @@ class FirstModels:
         record = CopiedModelsRecord(federation.name, history, [copy], max(assign_time_ms(), min_time_ms))
         return (await self._context.ledger.commit(record)).verdict is Verdict.APPLIED
 
-    async def _is_discarded(self, runtime: FederationRuntime, upload: Upload) -> bool:
-        """Whether a rollback of its client has returned to before `upload`, and none has undone that."""
+    async def _may_be_discarded(self, runtime: FederationRuntime, upload: Upload, last_round_id: int) -> bool:
+        """Whether a rollback of its client has returned to before `upload`, and none has undone that.
+
+        `last_round_id` is that of the last input of the model that has `upload`. If the point of a rollback
+        is unknown, only a model that was built after it shows that it has kept `upload`.
+        """
         owner = runtime.federation.clients[upload.client_id]
-        version = owner.version
-        for replacement in reversed(owner.replacements):
+        if owner.model and owner.model.own_upload_id == upload.upload_id:
+            return False
+        version, replacements = owner.version, owner.replacements
+        for index, replacement in reversed(list(enumerate(replacements))):
+            if index == 0 and len(replacements) == MAX_REPLACEMENT_COUNT and version > replacement.version:
+                # The ledger drops the replacements between the first two.
+                return last_round_id <= replacements[1].round_id
             if replacement.kind != "rollback" or replacement.version > version:
                 continue
             if upload.sequence > replacement.sequence:
@@ -82,8 +95,10 @@ class FirstModels:
             if replacement.is_initial:
                 return True
             restored = await self._history.find_model(runtime, owner.client_id, replacement.version)
-            if not restored or upload.upload_id >= restored.own_upload_id:
-                return bool(restored and upload.upload_id > restored.own_upload_id)
+            if not restored:
+                return last_round_id <= replacement.round_id
+            if upload.upload_id >= restored.own_upload_id:
+                return upload.upload_id > restored.own_upload_id
             version = replacement.source_version
         return False
 
