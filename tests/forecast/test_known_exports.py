@@ -281,7 +281,9 @@ def test_voided_receipt_with_an_item_twice_is_a_row_that_the_newer_export_lacks(
     header, lines = f"{HEADER},receipt", [f"{DATES[0]},P{index % 3},2,R{index}" for index in range(20)]
     voided = [f"{DATES[0]},P0,5,R99"] * 2
     (path := tmp_path / "sales.csv").write_text("\n".join([header, *lines, *voided, header, *lines, ""]))
+    assert check_answers(path, "--overlap replace") == [40, 45]  # With `--copies lines=drop`.
     assert check_answers(path, "--overlap replace --copies lines=keep") == [40, 50]
+    assert "lines=keep" in find_answers(path, 50, "--overlap replace")
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -185,7 +185,10 @@ def test_restore_in_a_former_owner_deletes_no_upload_that_only_it_has(is_suspend
             owner.admin.suspend_federation("chain")
             assert "may lack uploads" in caplog.text
         outage.take_over_federation()
-        outage.restart_owner()
+        outage.restore_mount()
+        start_nodes(owner)
+        run_command(owner, *RESTORE, "--replace", exit_code=1)  # It may not know of its successor yet.
+        wait_until_unowned(owner)
         assert "a up to sequence 2" in get_status(owner, exit_code=5)
         assert "only this copy has" in run_command(owner, *RESTORE, "--replace", exit_code=1)
         run_command(owner, "federation", "backup", "chain", tmp_path / "backup")
