@@ -123,7 +123,8 @@ def create_averaging_fleet(cluster, name):
 
 def create_first_model(cluster, name, client_id, source_id):
     cluster.admin.enroll_clients(name, [client_id], like=source_id)
-    return cluster.admin.get_lineage(name, client_id, cluster.admin.get_client_status(name, client_id).version)
+    version = cluster.admin.get_client_status(name, client_id).version
+    return cluster.admin.get_lineage(name, client_id, version)
 
 
 def list_sequences(model):
