@@ -174,13 +174,13 @@ class ClientQueries(CredentialFields):
             rollback_version <= mark.version or (is_repeated and rollback_version < mark.sequence_floor)
         )
         # If every version is a rollback to the initial parameters, no process can hold a replaced model.
-        is_unused = not (sequence or mark or self.has_copied_model) and len(self.replacements) == self.version
+        is_used = bool(sequence or mark) or self.has_copied_model or len(self.replacements) != self.version
         status = ClientStatus(
             self.client_id,
             sequence,
             self.version,
             rollback_version=rollback_version,
-            has_unread_rollback=self.is_fenced or (self.has_unread_rollback and not (is_restored or is_unused)),
+            has_unread_rollback=self.is_fenced or (self.has_unread_rollback and not is_restored and is_used),
         )
         if mark and mark.next_sequence is None:
             highest_sequence = max(mark.sequence_floor, sequence)
