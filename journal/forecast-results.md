@@ -1,6 +1,26 @@
 # Forecast results by release
 
-Release 0.5.0 changed the weighting rule, the level guard and the bound on orders, so the real chains were measured again at dd2934df, with the command of docs/forecasting.md, which has the table.
+## Release 0.5.1
+
+The table of docs/forecasting.md was measured again with its command's function, `measure_gains`, and one seed. All rows have the final forecaster.
+The daily Favorita and Rossmann rows include the weighting rule's last repairs of the noise level, and the other five precede them. Those repairs left Favorita unchanged,
+and moved Rossmann's new stores from 5.60 to 5.68 and its first holidays from 12.05 to 12.29.
+
+Against 0.5.0, most of fedkin's figures moved by at most 0.3 points. The others:
+
+| | 0.5.0 | 0.5.1 |
+|---|---|---|
+| Orange juice: mature stores, new stores, new products | 40.0, 43.3, 44.6 | 40.4, 44.1, 47.2 |
+| Rossmann, new stores | 5.3 | 5.7 |
+| M5, new products | 49.8 | 50.6 |
+| Favorita, weekly: first holidays, new products | 12.6, 37.4 | 13.4, 36.0 |
+
+Local training and FedAvg moved by at most 0.5 points, so the weighting rule is the likely cause of the larger changes. The noise between seeds was not measured, and the weekly files were summed anew.
+The demo was run once, and the synthetic chain was not run again.
+
+## Release 0.5.0
+
+Release 0.5.0 changed the weighting rule, the level guard and the bound on orders, so the real chains were measured again at dd2934df, with the command of docs/forecasting.md.
 Most figures for fedkin are lower than those of 0.4.0 below. The higher ones are Favorita's new stores (9.9 against 9.7) and new products (32.5 against 31.8), M5's mature stores (29.9 against 29.8),
 orange juice's first holidays (52.9 against 52.6) and new products (44.6 against 44.4). Paired standard errors were 0.1 to 0.4 in [earlier runs](young-stores.md), so the error is unchanged within the noise.
 The weekly files were summed anew, and may differ from the earlier ones. The bias of mature stores is +0.3% on Favorita, +0.9% on Rossmann, +1.1% on M5 and -9.6% on orange juice.
