@@ -9,10 +9,12 @@
 
 **Cause.** The refusal takes values for newer if a `state_dict()` has read them since the last upload, and they differ from the cloud model. In the first case the cloud model is no longer the last sync. In the second, `fit` has returned the module to its values from before the upload.
 
-**Fix.** After a rollback only values that were read after an adapter had loaded it count. After the loss of the last upload none do, and neither does a module that has all values of the first start.
+**Fix.** The log also records whether a tensor had the values of its adapter's model, and such values are never newer. After a rollback only values that were read after an adapter had loaded it count. A module that has all values of the first start does not count.
+
+**Failed attempt.** The first fix skipped the refusal after the loss of the last upload. That let real training be replaced, and an independent tester (a model) who read it found the same refusal after a neighbor's erasure, which rebuilds the model under the same sequence.
 
 **Rejected.** Recording unchanged values under the earlier sequence works for each layer separately, so without `keep_module` it would mix two models.
 
-**Cost.** Between a restore that lost the last upload and the next upload, `keep_module=False` replaces a newer checkpoint's values in the module, as 0.5.0 does.
+**Cost.** `state_dict()` computes two or three more digests of each shared tensor. The time is not measured.
 
-**Tests.** `test_keep_module_false_refuses_only_training_that_follows_the_rollback`, `test_keep_module_false_replaces_the_checkpoint_of_a_lost_sync` and `test_seeded_module_is_accepted_after_an_interrupted_first_fit`.
+**Tests.** `test_keep_module_false_refuses_only_training_after_the_erasure_of_a_neighbor`, `test_keep_module_false_refuses_only_training_that_follows_the_rollback`, `test_keep_module_false_replaces_the_checkpoint_of_a_lost_sync` and `test_seeded_module_is_accepted_after_an_interrupted_first_fit`.

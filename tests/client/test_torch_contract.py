@@ -313,3 +313,18 @@ def test_seeded_module_is_accepted_after_an_interrupted_first_fit(single_node, c
     restarted = restart(federation, create_module(), keep_module=False)
     assert restarted.head.bias.tolist() == client.get_model().parameters["head.bias"].tolist()
     assert not torch.equal(restarted.head.bias, module.head.bias)
+
+
+def test_keep_module_false_refuses_only_training_after_the_erasure_of_a_neighbor(federation):
+    train_and_sync(federation.create_client("b"), Network())
+    adapter = train_and_sync(federation.create_client(), module := Network())
+    assert len(adapter.model.lineage) == 2
+    synced = create_checkpoint(module)
+    train_module(module)
+    trained = create_checkpoint(module)
+    federation.cluster.admin.erase_client(federation.name, "b", confirm="b")
+    restarted = restart(federation, load_checkpoint(synced), keep_module=False)
+    expected = federation.create_client().get_model().parameters["body.0.weight"]
+    assert restarted.body[0].weight.tolist() == expected.tolist() != synced["body.0.weight"].tolist()
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, load_checkpoint(trained), keep_module=False)

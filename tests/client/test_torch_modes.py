@@ -111,3 +111,25 @@ def test_validation_keeps_the_mode_of_a_layer_that_eval_skips(create_program):  
 
     program.fit_module(compute_loss)
     assert flags == {(False, False)}
+
+
+class ScoringLayer(RequiredModeLayer):
+    def eval(self, inputs):
+        return self.train(False)(inputs).mean()
+
+
+class FreezingLayer(nn.Sequential):
+    def __init__(self):
+        super().__init__(create_linear())
+
+    def eval(self):
+        return super().eval().requires_grad_(False)
+
+
+@pytest.mark.parametrize("layer_type", [ScoringLayer, FreezingLayer])
+def test_sync_calls_no_eval_that_has_another_purpose(create_program, layer_type):  # noqa: F811
+    program = create_program(layer_type)
+    expected = list_flags(program.module.train(False))
+    run_sync(program)
+    assert list_flags(program.module) == expected
+    assert all(parameter.requires_grad for parameter in program.module.parameters())

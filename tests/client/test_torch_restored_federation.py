@@ -87,3 +87,6 @@ def test_keep_module_false_replaces_the_checkpoint_of_a_lost_sync(federation, tm
     module, backup_state, _ = restore_first_of_three_syncs(federation, tmp_path / "backup")
     restarted = restart(federation, load_checkpoint(create_checkpoint(module)), keep_module=False)
     assert torch.equal(restarted.body[0].weight, backup_state["body.0.weight"])
+    train_module(restarted)
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, load_checkpoint(create_checkpoint(restarted)), keep_module=False)

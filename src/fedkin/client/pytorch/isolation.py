@@ -34,7 +34,7 @@ def set_modes(modes: Modes) -> None:
     for layer, is_training in modes:
         if layer.training != is_training:
             with suppress(NotImplementedError):  # From a graph of `torch.export`, whose mode is constant.
-                if is_training or id(layer) in inner_ids:
+                if is_training or id(layer) in inner_ids or not _is_eval_inverse_of_train(layer):
                     _call_train(layer, is_training)
                 else:
                     layer.eval()
@@ -187,6 +187,11 @@ def _call_train(layer: torch.nn.Module, is_training: bool) -> None:
         layer.train(is_training)
     else:
         (layer.train if is_training else layer.eval)()
+
+
+def _is_eval_inverse_of_train(layer: torch.nn.Module) -> bool:
+    """Beside the library's `train`, or with parameters, an override of `eval` has another purpose."""
+    return not (is_library_code(type(layer).train) or inspect.signature(layer.eval).parameters)
 
 
 def _has_mode_code(layer: torch.nn.Module) -> bool:

@@ -67,12 +67,13 @@ class ValueAges:
     def list_newer_parameters(self) -> list[str]:
         """Return the parameters that a checkpoint has had since the last sync, with other values than it.
 
-        The model of a restore or a rollback lacks the values of the last sync, which a checkpoint may have.
+        After an erasure, a restore or a rollback, the cloud model lacks the values of the last sync.
         """
-        if self._is_upload_lost or self._start_values.has_first_values(self._parameters):
+        if self._start_values.has_first_values(self._parameters):
             return []
         synced = self._cloud | self._saved.tensors
         names = self._log.find_recorded_names(self._sequence, self._parameters, []) & synced.keys()
+        names -= self._log.find_synced_names(self._sequence, self._parameters)
         if self._rollback_version:
             names &= self._log.find_names_after_rollback(self._rollback_version, self._parameters)
         return sorted(name for name in names if not has_equal_values(self._parameters[name], synced[name]))

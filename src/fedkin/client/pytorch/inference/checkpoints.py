@@ -15,7 +15,7 @@ import torch
 
 from fedkin.client.client import Client
 from fedkin.client.http.threads import submit_work
-from fedkin.client.pytorch.digests import compute_tensor_digest, is_readable
+from fedkin.client.pytorch.digests import compute_tensor_digest, has_equal_values, is_readable
 from fedkin.client.pytorch.extra_states import compute_state_digests
 from fedkin.client.pytorch.structure import ModuleStructure, is_internal_read, list_own_tensors
 from fedkin.protocol.files import sync_directory, sync_path, write_atomically
@@ -27,6 +27,8 @@ _FORMAT_1_FILE_NAME = "checkpoints-1.txt"
 _EARLIER_FILE_NAME = "earlier-checkpoints-1.txt"
 _ROLLBACK_FILE_NAME = "rollback-checkpoints-1.txt"
 """Its lines begin with the version that a rollback has assigned, where the others have a sequence."""
+_SYNCED_PREFIX = "synced "
+"""A tensor that has the values of its adapter's model is also recorded under a name with this prefix."""
 _MAX_EARLIER_BYTES = 4 * 2**20
 """A digest takes 21 bytes."""
 
@@ -73,6 +75,12 @@ class CheckpointLog:
                 if compute_tensor_digest(tensors[name] for name in sorted(group)) in digests:
                     names.update(group)
         return {name for name in names if is_readable(tensors[name])}
+
+    def find_synced_names(self, model_sequence: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
+        """Return the `tensors` that were recorded after upload `model_sequence` without any training."""
+        prefixed = {_SYNCED_PREFIX + name: item for name, item in tensors.items()}
+        names = self.find_recorded_names(model_sequence, prefixed, [])
+        return {name.removeprefix(_SYNCED_PREFIX) for name in names}
 
     def find_earlier_names(self, model_sequence: int, tensors: Mapping[str, torch.Tensor]) -> set[str]:
         """Return the `tensors` that were recorded after upload `model_sequence`, but before the last sync."""
@@ -235,6 +243,11 @@ class CheckpointRecorder:
                 name: item
                 for name, item in tensors.items()
                 if name in self._tracked_names or item.requires_grad
+            }
+            | {
+                _SYNCED_PREFIX + name: item
+                for name, item in tensors.items()
+                if name in self.cloud_tensors and has_equal_values(item, self.cloud_tensors[name])
             },
         )
 
