@@ -6,6 +6,7 @@ from fedkin import Client, ExpiredError
 from fedkin.ledger.rules.replacement import MAX_REPLACEMENT_COUNT
 from fedkin.testing.node_process import wait_until
 from tests.http.raw_client import RawClient, create_body, create_parameters
+from tests.known_issues.marks import check_behavior, mark_known_issue
 from tests.replacement.fleet import Fleet, list_contents, list_input_ids
 from tests.transfer.commands import run_command
 
@@ -183,3 +184,15 @@ def test_first_model_has_no_upload_that_a_forgotten_rollback_has_discarded(clust
     fleet.run_rounds(1, indexes=[2])
     assert "store-0" in list_input_ids(fleet.models[2])
     assert create_first_model(cluster, name, "second", "store-2").digest == fleet.models[2].digest
+
+
+@mark_known_issue("without the previous lineage, a rebuild passes for the first model of its upload")
+def test_rebuild_after_the_point_is_no_exact_source_if_the_earlier_lineage_has_expired(cluster, name):
+    fleet = Fleet(cluster, name, 3)
+    round_id, (original, *_) = fleet.run_rounds(3), fleet.models
+    cluster.admin.erase_client(name, "store-2", confirm="store-2")
+    assert fleet.clients[0].get_model().digest != original.digest
+    cluster.admin.update_settings(name, {"history_retention_s": 0})
+    wait_until(lambda: is_lineage_expired(cluster, name, original.version), "the lineage expires", 90)
+    fleet.roll_back(to_round=round_id, client_ids=["store-0"], allow_expired=True)
+    check_behavior(not fleet.clients[0].get_model().replacement.is_exact, "the copy counts as exact")
