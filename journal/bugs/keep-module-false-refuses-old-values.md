@@ -13,6 +13,8 @@
 
 **Failed attempt.** The first fix skipped the refusal after the loss of the last upload. That let real training be replaced, and an independent tester (a model) who read it found the same refusal after a neighbor's erasure, which rebuilds the model under the same sequence.
 
+It also compared only 256 sampled values with the first start's, so that a checkpoint with a few trained embedding rows was replaced silently. The same tester found that, and the comparison now uses digests (`test_checkpoint_with_one_trained_value_is_not_replaced`).
+
 **Rejected.** Recording unchanged values under the earlier sequence works for each layer separately, so without `keep_module` it would mix two models.
 
 **Cost.** `state_dict()` computes two or three more digests of each shared tensor. The time is not measured.

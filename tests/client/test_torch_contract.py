@@ -297,7 +297,8 @@ def test_keep_module_false_refuses_only_training_that_follows_the_rollback(feder
         restart(federation, load_checkpoint(create_checkpoint(restarted)), keep_module=False)
 
 
-def test_seeded_module_is_accepted_after_an_interrupted_first_fit(single_node, create_federation):
+@pytest.mark.parametrize("exclude", [(), ["body.*"]])
+def test_seeded_module_is_accepted_after_an_interrupted_first_fit(single_node, create_federation, exclude):
     def create_module():
         torch.manual_seed(0)
         return Network()
@@ -305,7 +306,7 @@ def test_seeded_module_is_accepted_after_an_interrupted_first_fit(single_node, c
     def raise_interrupt(*arguments):
         raise KeyboardInterrupt
 
-    federation = create_federation(single_node, export_parameters(create_module()))
+    federation = create_federation(single_node, export_parameters(create_module(), exclude=exclude))
     adapter = TorchAdapter(client := federation.create_client(), module := create_module(), keep_module=False)
     with pytest.raises(KeyboardInterrupt):
         adapter.fit(lambda module, _: train_module(module), raise_interrupt, 10)
@@ -328,3 +329,15 @@ def test_keep_module_false_refuses_only_training_after_the_erasure_of_a_neighbor
     assert restarted.body[0].weight.tolist() == expected.tolist() != synced["body.0.weight"].tolist()
     with pytest.raises(ConfigurationError, match="newer than the last sync"):
         restart(federation, load_checkpoint(trained), keep_module=False)
+
+
+def test_checkpoint_with_one_trained_value_is_not_replaced(single_node, create_federation):
+    def create_module():
+        return nn.Embedding.from_pretrained(torch.ones(1000, 4), freeze=False)
+
+    federation = create_federation(single_node, export_parameters(module := create_module()))
+    TorchAdapter(federation.create_client(), module, keep_module=False).sync()
+    module.weight.data[0, 1] += 1
+    (restarted := create_module()).load_state_dict(module.state_dict())
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, restarted, keep_module=False)

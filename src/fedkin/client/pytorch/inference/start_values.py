@@ -22,7 +22,7 @@ _MAX_ROUNDING_ERROR = 1e-4
 
 
 class StartValues:
-    """A sample of each parameter and a digest of each buffer. Without them, no value counts as trained."""
+    """A sample of each parameter and a digest of each tensor. Without them, no value counts as trained."""
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / FILE_NAME
@@ -46,8 +46,9 @@ class StartValues:
     ) -> None:
         """Record those that no earlier start has had. `initial` has the federation's initial values."""
         samples = {name: _take_sample(parameters[name]) for name in parameters.keys() - self._samples.keys()}
+        tensors = {name: parameters[name] for name in samples} | dict(buffers)
         digests = {
-            name: compute_tensor_digest([buffers[name]]) for name in buffers.keys() - self._digests.keys()
+            name: compute_tensor_digest([tensors[name]]) for name in tensors.keys() - self._digests.keys()
         }
         counts = {
             name: _count_writes(parameters[name]) for name in parameters.keys() - self._write_counts.keys()
@@ -66,8 +67,7 @@ class StartValues:
 
     def has_first_values(self, parameters: Mapping[str, torch.Tensor]) -> bool:
         return all(
-            name in self._samples and torch.equal(_take_sample(parameter), self._samples[name])
-            for name, parameter in parameters.items()
+            self._digests.get(name) == compute_tensor_digest([item]) for name, item in parameters.items()
         )
 
     def has_buffer_changed(self, name: str, buffer: torch.Tensor) -> bool:
