@@ -118,6 +118,7 @@ def test_parquet_duration_is_an_unused_column_or_a_time_of_day(tmp_path, header,
     assert rows["date"].dt.day().to_list() == [first_day, 3, 4]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text '731.00' is another code than '731'")
 @pytest.mark.parametrize("decimal_name", ["sales", "catalog"])
 def test_parquet_code_of_a_decimal_type_matches_the_same_integer(tmp_path, decimal_name):
     frame = pl.DataFrame({"date": datetime.date(2025, 3, 2), "product": [7310, 731, 73100], "units": 5})
@@ -127,6 +128,15 @@ def test_parquet_code_of_a_decimal_type_matches_the_same_integer(tmp_path, decim
     catalog, codes = read_catalog(tmp_path / "catalog"), read_sales(tmp_path / "sales").rows["product"]
     assert [catalog.find_index(code) for code in codes.sort()] == [1, 0, 2]
     assert catalog.find_index("731.50") is None
+
+
+@pytest.mark.parametrize(("listed", "unlisted"), [("5", "5.000"), ("12", "12.00"), ("12.00", "12.000")])
+def test_code_with_zeros_after_a_dot_is_another_product(tmp_path, listed, unlisted):
+    (tmp_path / "catalog.csv").write_text(f"product\n{listed}\n4.999\n")
+    lines = [f"2025-03-02,{code},5" for code in (listed, "4.999", unlisted)]
+    (tmp_path / "sales.csv").write_text("\n".join(["date,product,units", *lines, ""]))
+    catalog = read_catalog(tmp_path / "catalog.csv")
+    assert catalog.find_unlisted_products(read_sales(tmp_path / "sales.csv")) == [unlisted]
 
 
 def test_days_since_1970_are_not_read_as_excel_dates_of_the_1950s(tmp_path):

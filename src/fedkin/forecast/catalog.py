@@ -3,7 +3,6 @@
 import collections
 import itertools
 import os
-import re
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
@@ -50,7 +49,7 @@ class Catalog:
         self._indexes_by_words = collections.defaultdict(list)
         for index, product in enumerate(self.products):
             self._indexes_by_key[normalize_code(product)].append(index)
-            self._indexes_by_words[_split_code(product)].append(index)
+            self._indexes_by_words[tuple(normalize_code(product).split())].append(index)
 
     @classmethod
     def from_sales(cls, table: SalesTable) -> Self:
@@ -85,11 +84,11 @@ class Catalog:
         return count
 
     def find_index(self, product: str) -> int | None:
-        """Match exactly, or else without letter case, padding zeros and spacing if that fits one product."""
+        """Match exactly, or else without letter case, leading zeros and spacing if that fits one product."""
         if product in self._indexes:
             return self._indexes[product]
         key = normalize_code(product)
-        candidates = self._indexes_by_key.get(key) or self._indexes_by_words.get(_split_code(product), [])
+        candidates = self._indexes_by_key.get(key) or self._indexes_by_words.get(tuple(key.split()), [])
         return candidates[0] if len(candidates) == 1 else None
 
     def find_unlisted_products(self, table: SalesTable) -> list[str]:
@@ -118,11 +117,6 @@ class Catalog:
 
 def normalize_code(product: str) -> str:
     return product.casefold().lstrip("0")
-
-
-def _split_code(product: str) -> tuple[str, ...]:
-    """Return the normalized words. A decimal type writes the code 731 as '731.00'."""
-    return tuple(normalize_code(re.sub(r"^(\d+)\.0+$", r"\1", product)).split())
 
 
 def decode_fingerprint(text: str) -> Bytes:
