@@ -34,3 +34,24 @@ A copied day of 1,000 scans had too few different units for the question, which 
 **Cost.** A second export that changes such a column, as from `open` to `final`, is summed as in 0.5.0. A second channel in a column with over 10 values is still a question.
 
 **Tests.** `test_second_channel_with_most_products_of_a_day_is_no_copy`, `test_repeated_day_with_other_mean_prices_gets_a_question`.
+
+## A rare count counted as a channel, and some channels as copies
+
+**Found by** an independent tester (a model) of the late client fixes. The first is a regression of the fix above, and the second a gap in it.
+
+**Symptom.** A day was exported at noon and again after closing, when a column `Waste` was no longer 0. The total was 11,523 without a question, or 11,380 with `rows=drop`, for 11,313.
+And `rows=drop` still removed a shop's rows if each day had a total row (10,632 for 11,784), or the stall sold on four weekdays (7,900 for 12,370).
+
+**Cause.** Every column with a single value on most days was a channel. That count included the repeated days, and the total row's empty label.
+
+**Fix.** `_find_channel_names` counts values on the days without a repetition, for the products that repeat on others. Such a column is a channel only if its header names one, or if on some day it changes for most repeated products and a quarter of them have fewer units in the later row, which a later export has not.
+
+**Wrong guess.** Counting only the rows of `is_sale` does not exclude the total rows, which are removed later.
+
+**Cost.** A second channel under an unknown header, whose later rows have more units, is a question again, and a saved `rows=drop` removes its earlier rows. A later export with another status has the same rows.
+A correction that lowers a quarter of the products and changes such a column for most of them is summed, as in 0.5.0.
+
+**Tests.** `test_later_export_that_changes_a_rare_value_gets_a_question`, `test_second_channel_is_no_copy_beside_total_rows_or_on_most_days`.
+
+**Comparison.** Of 216 generated files, each read with and without `rows=drop`, 87 became right and 2 got the question of the cost above.
+In 32, a day with two channels is exported twice with other units, and the channel with fewer products comes first. They are summed without a question, as in 0.5.0, because the day's repeated rows do not all follow its first rows. Before, 24 of them got a question about the channel's rows, whose `drop` was wrong.

@@ -551,3 +551,42 @@ def test_second_channel_with_most_products_of_a_day_is_no_copy(tmp_path, header,
 def test_repeated_day_with_other_mean_prices_gets_a_question(tmp_path, get_labels):
     total, outdated_units = write_second_rows(path := tmp_path / "sales.csv", "Source", get_labels, (2, 2.1))
     assert check_answers(path) == [total - outdated_units, total]
+
+
+def write_labeled_days(path, header, second_rows, has_total_rows=False):
+    """Write 28 days of 20 products with 12 units or more and the label of `header`, a (name, value) pair.
+
+    `second_rows` maps a day to the (change of units, label) of its first products' second rows.
+    Return the units of all rows, and those of the last row of each product and day.
+    """
+    generator, lines, total, last_total = np.random.default_rng(0), [], 0, 0
+    for day in range(1, 29):
+        units = 12 + generator.poisson(8, 20)
+        rows = [(index, each, header[1]) for index, each in enumerate(units)]
+        for index, (change, label) in enumerate(second_rows.get(day, [])):
+            rows.append((index, units[index] + change, label))
+        lines += [f"2024-03-{day:02},P{index},{each},2.00,{label}" for index, each, label in rows]
+        total += (day_total := sum(row[1] for row in rows))
+        last_total += sum({row[0]: row[1] for row in rows}.values())
+        lines += [f"2024-03-{day:02},Total,{day_total},,"] * has_total_rows
+    path.write_text("\n".join([f"date,product,units,price,{header[0]}", *lines, ""]))
+    return total, last_total
+
+
+@pytest.mark.parametrize("changed_count", [6, 14, 20])
+@pytest.mark.parametrize(("name", "usual", "other"), [("Waste", 0, 2), ("Sold out", "no", "yes")])
+def test_later_export_that_changes_a_rare_value_gets_a_question(tmp_path, name, usual, other, changed_count):
+    changes = [-1, *range(19)]  # One product has had a return.
+    rows = [(change, other if index < changed_count else usual) for index, change in enumerate(changes)]
+    total, last_total = write_labeled_days(path := tmp_path / "sales.csv", (name, usual), {28: rows})
+    assert check_answers(path) == [last_total, total]
+
+
+@pytest.mark.parametrize(("has_total_rows", "weekday_count"), [(False, 1), (True, 1), (False, 4), (True, 4)])
+@pytest.mark.parametrize(("name", "change"), [("Channel", -9), ("Channel", 9), ("Source", -9)])
+def test_second_channel_is_no_copy_beside_total_rows_or_on_most_days(
+    tmp_path, name, change, has_total_rows, weekday_count
+):
+    rows = {day: [(change, "Market")] * 14 for day in range(1, 29) if day % 7 < weekday_count}
+    total, _ = write_labeled_days(path := tmp_path / "sales.csv", (name, "Shop"), rows, has_total_rows)
+    assert read_total(path) == read_total(path, "--copies rows=drop") == total

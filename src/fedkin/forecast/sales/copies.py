@@ -3,7 +3,7 @@
 import datetime
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import polars as pl
 
@@ -16,6 +16,11 @@ from fedkin.forecast.sales.text_columns import match_pattern
 # With fewer different units and fewer different sales, every line of a day can occur twice by chance.
 MIN_DISTINCT_UNITS_COUNT, _MIN_DISTINCT_SALE_COUNT = 4, 20
 _MAX_TILL_COUNT = 10
+_CHANNEL_PATTERN = re.compile(
+    r"channel|shift|till(?![a-z])|register(?!ed)|terminal|[ck]anaa?l|schicht|kass[ae]|caisse|caja|turno",
+    re.IGNORECASE,
+)
+_MIN_LOWER_UNITS_SHARE = 0.25
 # A column of amounts can have placeholders such as "n/a" in its other cells.
 _MIN_AMOUNT_SHARE = 0.9
 _PAYMENT_PATTERN = re.compile(r"pay|(?<!bar)tender|zahl|paiement|pago|pagam|betaa?l", re.IGNORECASE)
@@ -52,7 +57,7 @@ def remove_repeated_rows(
             if rows[name].n_unique() <= _MAX_TILL_COUNT and not match_pattern(rows[name], "[.,]").any()
         ]
         labels = [*map(str, (*columns.kinds, *columns.text_indexes)), *numbers]
-        is_copy = _find_repeated_totals(rows, block_rows, labels)
+        is_copy = _find_repeated_totals(rows, block_rows, {name: headers[int(name)] for name in labels})
         reason = "a later row for its product and day, although other days have only one"
         rows, removed = remove_copies(rows, is_copy & is_unanswered, "rows", reason, options)
     issues += removed
@@ -138,7 +143,9 @@ def _remove_repeated_days(
     return *remove_rows(rows, [("a copy of its whole day", "product", is_copy)]), []
 
 
-def _find_repeated_totals(rows: pl.DataFrame, block_rows: list[int], label_names: list[str]) -> pl.Series:
+def _find_repeated_totals(
+    rows: pl.DataFrame, block_rows: list[int], label_headers: Mapping[str, str]
+) -> pl.Series:
     """In a file of daily totals, return all but the last row of a product's day. Its units may have risen."""
     blocks = pl.Series(sorted(block_rows), dtype=pl.UInt32).search_sorted(rows["row"], "right")
     keys = rows.select("store", "product", "date_text", "time", "is_subtracted", block=blocks).hash_rows()
@@ -168,23 +175,42 @@ def _find_repeated_totals(rows: pl.DataFrame, block_rows: list[int], label_names
         is_partial = pl.col("date").is_in(days.filter("is_restarted", repeated_count > 1)["date"].implode())
         is_copy |= is_partial & ~pl.struct("key", "label").is_last_distinct()
         is_copy |= (pl.col("units") > 1) & ~pl.struct("key", "label", "units").is_last_distinct()
-    labels = rows.select("price", "promotion", "unit_of_measure", *label_names).hash_rows()
-    # A channel, shift or till has few values, and one on most days. A mean price, a count or an id does not,
-    # and can differ between two exports of a day.
-    value_counts = (
-        rows.select("store", "date", *label_names)
-        .group_by("store", "date")
-        .agg(pl.col(label_names).n_unique())
+    labels = rows.select("price", "promotion", "unit_of_measure", *label_headers).hash_rows()
+    label_rows = rows.select("store", "date", "units", *label_headers, key=keys).filter(
+        is_sale, rows["product"].is_in(rows["product"].filter(is_repeated).unique().implode())
+    )  # Without the products that never repeat, such as a total row with an empty label.
+    channel_names = _find_channel_names(
+        label_rows.filter(is_whole),
+        label_rows.filter(~pl.col("date").is_in(rows["date"].filter(is_repeated).unique().implode())),
+        {name: each for name, each in label_headers.items() if rows[name].n_unique() <= _MAX_TILL_COUNT},
     )
-    channel_names = [
-        name
-        for name in label_names
-        if rows[name].n_unique() <= _MAX_TILL_COUNT and value_counts[name].median() == 1
-    ]
     channels = rows.select("store", *channel_names).hash_rows()
     sales = rows.select("date", "units", key=keys, label=labels, channel=channels)
     sales = sales.with_row_index().filter(is_repeated)
     return rows.select(select_rows(sales.filter(is_copy))).to_series()
+
+
+def _find_channel_names(
+    repeated_days: pl.DataFrame, plain_days: pl.DataFrame, headers: Mapping[str, str]
+) -> list[str]:
+    """Return the columns of `headers` that name a channel, shift or till, which has one value on a plain day.
+
+    So does a status or a rare count, which can change between two exports. But a later export has no fewer
+    units for many products. Without that evidence, the header must name the channel.
+    """
+    is_lower = pl.col("units") < pl.col("units").shift().over("key")
+    names = []
+    for name, header in headers.items():
+        if plain_days.group_by("store", "date").agg(pl.n_unique(name))[name].median() != 1:
+            continue
+        is_changed = pl.col(name).ne_missing(pl.col(name).shift().over("key"))
+        later = repeated_days.with_columns(is_changed=is_changed, is_lower=is_changed & is_lower)
+        later = later.filter(~pl.col("key").is_first_distinct())
+        shares = later.group_by("date").agg(pl.mean("is_changed", "is_lower"))
+        has_second_channel = (shares["is_changed"] > 0.5) & (shares["is_lower"] >= _MIN_LOWER_UNITS_SHARE)
+        if has_second_channel.any() or _CHANNEL_PATTERN.search(header):
+            names.append(name)
+    return names
 
 
 def _find_returning_receipts(rows: pl.DataFrame, line_names: list[str]) -> pl.Series:
