@@ -15,3 +15,5 @@
 **The remaining cases.** A store that could train by its next cycle synced from the cached copy, and a rebuilt copy with other inputs kept the old one's `replacement.version`. Now a store reads its model in each cycle until its first upload, and any new version of a copy discards what descends from an earlier one. That also deleted a branch. `test_first_upload_of_a_new_store_has_nothing_of_its_erased_source` passes.
 
 If that read failed and the sync did not, the copy was still uploaded, as an independent tester (a model) of this fix showed. The store now syncs only after the read.
+
+**After a restore** the copy was still uploaded, as an independent tester (a model) of the client and the store agent showed. The agent took `highest_sequence` above 0 for an upload, but a restore raises it in every client. It now tests `acknowledged_sequence` (`test_first_upload_after_a_restore_has_nothing_of_the_erased_source`). The cost is one more read in each cycle until the state directory has an acknowledged upload.

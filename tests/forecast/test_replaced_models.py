@@ -11,6 +11,7 @@ import pytest
 
 from fedkin.client.client import Client
 from fedkin.client.credentials import save_credentials
+from fedkin.client.transfer.backup import back_up_federation, restore_federation
 from fedkin.forecast.agent_state import load_or_create_secret, record_secret
 from fedkin.forecast.model import CALENDAR_NAME, SECOND_HIDDEN_NAME, recreate_initial_parameters
 from fedkin.protocol.errors import UnavailableError
@@ -130,6 +131,25 @@ def test_first_upload_of_a_new_store_has_nothing_of_its_erased_source(store, has
     change = parameters[SECOND_HIDDEN_NAME] - recreate_initial_parameters(parameters)[SECOND_HIDDEN_NAME]
     share = (change * noise).sum() / np.square(noise).sum()
     assert abs(share) < 0.2, f"the model has {share:.2f} of the erased upload's noise"
+
+
+def test_first_upload_after_a_restore_has_nothing_of_the_erased_source(store):
+    admin, name = store.federation.cluster.admin, store.federation.name
+    store.run_command()
+    noise = upload_noise(store, SECOND_HIDDEN_NAME, 0.03)
+    enroll_new_store(store, like="a")
+    back_up_federation(admin, name, store.directory / "backup")
+    restore_federation(admin, store.directory / "backup", replaces=True)
+    admin.resume_federation(name, confirm=name, take_over=True, trust_credentials=True, keep_training=True)
+    write_plan(datetime.date.today() + DAY)
+    store.run_command(*NEW_STORE, *VOLUME)
+    admin.erase_client(name, "a", confirm="a")
+    assert "synced to version" in store.run_command("--credentials", "new.toml")
+    with Client.from_credentials("new.toml", store.directory / "reader") as client:
+        parameters = client.get_model().parameters
+    change = parameters[SECOND_HIDDEN_NAME] - recreate_initial_parameters(parameters)[SECOND_HIDDEN_NAME]
+    assert abs((change * noise).sum() / np.square(noise).sum()) < 0.2
+    assert any("has replaced the models" in warning for warning in store.read_report()["warnings"])
 
 
 def damage_secret_files(store):

@@ -136,7 +136,7 @@ class Cycle:
         if state and state.format_version < _FIRST_FORMAT_WITH_COPIES:
             self._repair_secret()
         # Before the first upload the saved model may be a copy, whose source's erasure no sync would report.
-        is_current = "cloud" in self.candidates and bool(state and state.highest_sequence)
+        is_current = "cloud" in self.candidates and bool(state and state.acknowledged_sequence)
         if not is_current or not self.data.is_trainable:  # No sync updates it then.
             with self._report_errors("not synced"):
                 self._read_cloud_model()
