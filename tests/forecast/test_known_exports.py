@@ -590,3 +590,15 @@ def test_second_channel_is_no_copy_beside_total_rows_or_on_most_days(
     rows = {day: [(change, "Market")] * 14 for day in range(1, 29) if day % 7 < weekday_count}
     total, _ = write_labeled_days(path := tmp_path / "sales.csv", (name, "Shop"), rows, has_total_rows)
     assert read_total(path) == read_total(path, "--copies rows=drop") == total
+
+
+def test_headerless_export_may_start_with_days_of_one_receipt(tmp_path):
+    lines = [
+        f"2024-03-0{day},{receipt},P{day + receipt},{day + receipt}"
+        for day, receipt_count in enumerate([1, 1, 1, 2, 1], start=1)
+        for receipt in range(1, receipt_count + 1)
+    ]
+    path = tmp_path / "sales.csv"
+    path.write_text("\n".join(["date,receipt,product,units", *lines[:-1], *lines[1:], ""]))
+    check_refusal(path, "--overlap replace")
+    assert read_total(path, "--overlap replace") == sum(int(line.split(",")[-1]) for line in lines)

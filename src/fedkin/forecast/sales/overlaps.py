@@ -133,7 +133,7 @@ def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[
     """Return the rows at which a block starts to repeat its own receipts. `block_rows` start the blocks."""
     if not rows["receipt"].count():
         return []
-    receipt, key = pl.col("receipt"), pl.col("key")
+    key = pl.col("key")
     lines = rows.select("row", "date", "receipt", "store", "product", "units")
     is_sale = rows["is_sale"] & rows["receipt"].is_not_null()
     # A till may number its receipts from 1 on each day.
@@ -146,7 +146,7 @@ def _find_headerless_exports(rows: pl.DataFrame, block_rows: list[int]) -> list[
     lines = lines.select("row", "date", "receipt", key=lines.drop("row").hash_rows())
     offsets = range(_MIN_REPEATED_RECEIPT_COUNT)
     sequence = pl.struct(key.shift(offset).alias(str(offset)) for offset in offsets).hash()
-    ends_repetition = ~sequence.is_first_distinct() & (receipt != receipt.shift(offsets[-1]))
+    ends_repetition = ~sequence.is_first_distinct() & (dated_receipt != dated_receipt.shift(offsets[-1]))
     dates = lines.filter(pl.any_horizontal(ends_repetition.shift(-offset) for offset in offsets))["date"]
     lines = lines.filter(pl.col("date").is_in(dates.unique().implode()))
     repeats = lines.select("row", previous_row=pl.col("row").shift().over(key)).drop_nulls()
