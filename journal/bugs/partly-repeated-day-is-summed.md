@@ -55,3 +55,5 @@ A correction that lowers a quarter of the products and changes such a column for
 
 **Comparison.** Of 216 generated files, each read with and without `rows=drop`, 87 became right and 2 got the question of the cost above.
 In 32, a day with two channels is exported twice with other units, and the channel with fewer products comes first. They are summed without a question, as in 0.5.0, because the day's repeated rows do not all follow its first rows. Before, 24 of them got a question about the channel's rows, whose `drop` was wrong.
+
+**A gap,** found by the same tester. Any part of a header named a channel, so a day exported again with another `Shift closed` was summed: 11,542 for 11,309. The word must now end the header, or precede only one such as `id` or `number` (`test_header_that_only_starts_with_a_shift_or_till_names_no_channel`).

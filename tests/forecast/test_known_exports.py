@@ -602,3 +602,25 @@ def test_headerless_export_may_start_with_days_of_one_receipt(tmp_path):
     path.write_text("\n".join(["date,receipt,product,units", *lines[:-1], *lines[1:], ""]))
     check_refusal(path, "--overlap replace")
     assert read_total(path, "--overlap replace") == sum(int(line.split(",")[-1]) for line in lines)
+
+
+@pytest.mark.parametrize(
+    ("header", "is_channel"),
+    [
+        *((header, True) for header in ("Sales channel", "Till No.", "register_id", "Kassennummer")),
+        *((header, False) for header in ("Shift closed", "Kassenabschluss", "Till counted")),
+    ],
+)
+def test_header_that_only_starts_with_a_shift_or_till_names_no_channel(tmp_path, header, is_channel):
+    total, last_total = write_labeled_days(path := tmp_path / "sales.csv", (header, 1), {28: [(9, 2)] * 20})
+    if is_channel:
+        assert read_total(path) == read_total(path, "--copies rows=drop") == total
+    else:
+        assert check_answers(path) == [last_total, total]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later export has the same rows")
+def test_saved_answer_keeps_a_larger_second_channel_under_an_unknown_header(tmp_path):
+    rows = {day: [(9, "Market")] * 14 for day in range(7, 29, 7)}
+    total, _ = write_labeled_days(path := tmp_path / "sales.csv", ("Source", "Shop"), rows)
+    assert read_total(path, "--copies rows=drop") == total

@@ -17,7 +17,8 @@ from fedkin.forecast.sales.text_columns import match_pattern
 MIN_DISTINCT_UNITS_COUNT, _MIN_DISTINCT_SALE_COUNT = 4, 20
 _MAX_TILL_COUNT = 10
 _CHANNEL_PATTERN = re.compile(
-    r"channel|shift|till(?![a-z])|register(?!ed)|terminal|[ck]anaa?l|schicht|kass[ae]|caisse|caja|turno",
+    r"(channel|shift|till|register|terminal|[ck]anaa?l|schicht|kass(a|en?)|caisse|caja|turno)"
+    r"[\W_]*(id|no|nr|num|number|nummer|name|code|type|de vent[ae]s?)?\W*$",
     re.IGNORECASE,
 )
 _MIN_LOWER_UNITS_SHARE = 0.25
