@@ -196,3 +196,35 @@ def test_rebuild_after_the_point_is_no_exact_source_if_the_earlier_lineage_has_e
     wait_until(lambda: is_lineage_expired(cluster, name, original.version), "the lineage expires", 90)
     fleet.roll_back(to_round=round_id, client_ids=["store-0"], allow_expired=True)
     check_behavior(not fleet.clients[0].get_model().replacement.is_exact, "the copy counts as exact")
+
+
+def test_first_model_keeps_its_other_inputs_after_a_rollbacks_lineage_has_expired(cluster, name):
+    fleet = create_averaging_fleet(cluster, name)
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=round_id)
+    fleet.read_models()
+    model = create_first_model(cluster, name, "new", "store-2")
+    assert list_input_ids(model) == {"store-0", "store-1", "store-2"}
+    fleet.run_rounds(2)
+    expire_lineage(cluster, name, 4)
+    assert create_first_model(cluster, name, "second", "new").digest == model.digest
+
+    run_command(cluster, "client", "erase", name, "store-1", "--confirm", "store-1")
+    version = cluster.admin.get_client_status(name, "new").version
+    assert list_input_ids(cluster.admin.get_lineage(name, "new", version)) == {"store-0", "store-2"}
+
+
+def test_erasure_keeps_the_inputs_of_a_first_model_from_before_an_expired_rollback(cluster, name):
+    fleet = create_averaging_fleet(cluster, name)
+    round_id = fleet.run_rounds(2)
+    create_first_model(cluster, name, "new", "store-2")
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=round_id, client_ids=["store-0", "store-1", "store-2"])
+    fleet.read_models()
+    fleet.run_rounds(2)
+    expire_lineage(cluster, name, 4)
+
+    run_command(cluster, "client", "erase", name, "store-1", "--confirm", "store-1")
+    version = cluster.admin.get_client_status(name, "new").version
+    assert list_input_ids(cluster.admin.get_lineage(name, "new", version)) == {"store-0", "store-2"}

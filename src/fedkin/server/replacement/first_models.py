@@ -54,7 +54,9 @@ class FirstModels:
         inputs = await self._history.find_inputs(runtime, model)
         if kind and not (inputs and source.model == model):
             return False
-        last_round_id = max((each.round_id for each in inputs or ()), default=0)
+        round_ids = [each.round_id for each in inputs or ()]
+        round_ids += [each.round_id for each in source.replacements[-1:] if each.kind == "like"]
+        last_round_id = max(round_ids) if kind else None
         uploads = {
             each.upload_id: each
             for each in inputs or ()
@@ -74,18 +76,22 @@ class FirstModels:
         record = CopiedModelsRecord(federation.name, history, [copy], max(assign_time_ms(), min_time_ms))
         return (await self._context.ledger.commit(record)).verdict is Verdict.APPLIED
 
-    async def _may_be_discarded(self, runtime: FederationRuntime, upload: Upload, last_round_id: int) -> bool:
+    async def _may_be_discarded(
+        self, runtime: FederationRuntime, upload: Upload, last_round_id: int | None
+    ) -> bool:
         """Whether a rollback of its client has returned to before `upload`, and none has undone that.
 
-        `last_round_id` is that of the last input of the model that has `upload`. If the point of a rollback
-        is unknown, only a model that was built after it shows that it has kept `upload`.
+        `last_round_id` is that of the last input of the model that has `upload`, or of its `like` copy.
+        If the point of a rollback is unknown, only a model that was built after it shows that it has kept
+        `upload`. With None, such a rollback counts as having kept it.
         """
         owner = runtime.federation.clients[upload.client_id]
         if owner.model and owner.model.own_upload_id == upload.upload_id:
             return False
         version, replacements = owner.version, owner.replacements
         for index, replacement in reversed(list(enumerate(replacements))):
-            if index == 0 and len(replacements) == MAX_REPLACEMENT_COUNT and version > replacement.version:
+            may_have_gap = index == 0 and len(replacements) == MAX_REPLACEMENT_COUNT
+            if last_round_id is not None and may_have_gap and version > replacement.version:
                 # The ledger drops the replacements between the first two.
                 return last_round_id <= replacements[1].round_id
             if replacement.kind != "rollback" or replacement.version > version:
@@ -96,7 +102,7 @@ class FirstModels:
                 return True
             restored = await self._history.find_model(runtime, owner.client_id, replacement.version)
             if not restored:
-                return last_round_id <= replacement.round_id
+                return last_round_id is not None and last_round_id <= replacement.round_id
             if upload.upload_id >= restored.own_upload_id:
                 return upload.upload_id > restored.own_upload_id
             version = replacement.source_version
