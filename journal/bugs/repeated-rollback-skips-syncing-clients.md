@@ -14,3 +14,7 @@ A second plan after the fence was rejected, since a crash between the two would 
 **What stays.** A client is still left out if it is both enrolled and synced while the fence is being committed, or if it keeps a model whose lineage has expired, which a copy would replace by the initial parameters.
 
 **Test.** `test_repeated_rollback_covers_a_client_that_syncs_before_its_fence`.
+
+**A bug in this fix,** found by an independent tester (a model) of restores. After an enrollment, a repetition replaced every model and refused all training, though no client had synced: the new client needs a version.
+A client without an upload that returns to the initial parameters now gets its version alone, as in release 0.5.0. So a client that first syncs during the plan of such a repetition is left out.
+By reading, a repetition after a `resume`, or after the erasure of an input, still replaces all models. The test is `test_repetition_after_an_enrollment_replaces_only_the_new_clients_model`.

@@ -170,6 +170,19 @@ def test_repeated_and_late_requests_change_nothing(cluster, name):
         fleet.roll_back(to_round=1, client_ids=["absent"])
 
 
+@pytest.mark.parametrize("like", [None, "store-0"])
+def test_repetition_after_an_enrollment_replaces_only_the_new_clients_model(like, cluster, name):
+    fleet = Fleet(cluster, name, 2)
+    round_id = fleet.run_rounds(1)
+    fleet.run_rounds(1)
+    fleet.roll_back(to_round=round_id)
+    models = fleet.read_models()
+    cluster.admin.enroll_clients(name, ["new"], like=like)
+    assert fleet.roll_back(to_round=round_id).client_count == 1
+    for client, model in zip(fleet.clients, models, strict=True):
+        assert client.sync(fleet.train(model)).version == model.version + 1
+
+
 DELAYED_FENCE_SCRIPT = """
 import asyncio, pathlib, fedkin.cli
 from fedkin.server.replacement.rollbacks import RollbackService

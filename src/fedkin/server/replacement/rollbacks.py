@@ -204,7 +204,8 @@ class RollbackService:
         copies = await asyncio.to_thread(
             list, (copy for copy in all_copies if not _is_current_rollback(copy, point))
         )
-        if copies and federation.lifecycle.phase != "suspended":
+        changes_upload = any(each.client.upload or each.inputs for each in copies)
+        if changes_upload and federation.lifecycle.phase != "suspended":
             # Any other client could blend a discarded upload before the fence.
             changed_indexes = {each.client.index for each in copies}
             copies = [
