@@ -10,8 +10,10 @@
 
 **Rejected.** The tester proposed `eval()` on every layer that overrides it, and `train()` without an argument. The first calls code that the parent's `eval()` never reaches, and the second fails for `train(self, mode)`. Both have a test case.
 
-**A bug in this fix.** An independent tester (a model) who read it found that the adapter then called an `eval` that scores a batch, which raised, and one that freezes a backbone. It now calls only an `eval` without parameters beside an override of `train`. `test_sync_calls_no_eval_that_has_another_purpose` shows it.
+**A bug in this fix.** An independent tester (a model) who read it found that the adapter then called an `eval` that scores a batch, which raised, and one that freezes a backbone. It now calls only an `eval` without required parameters beside an override of `train`. `test_sync_calls_no_eval_that_has_another_purpose` shows it.
 
-**Limit.** If a program calls `eval()` on a parent and then on its child, only the first is repeated.
+That repair first also skipped an `eval` with an optional parameter, which the tester found too.
+
+**Open.** If a program, or a parent's `eval`, calls `eval()` on a child too, that call is not repeated. The case `forwarding` is a strict xfail. Release 0.5.0 is right there, since it never left evaluation mode.
 
 **Test.** `test_call_keeps_the_evaluation_mode`.

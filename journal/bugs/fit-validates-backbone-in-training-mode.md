@@ -8,4 +8,6 @@
 
 **Fix.** Validation first returns to the program's modes, as a training pass does.
 
+**A bug in this fix.** A module that was in evaluation mode entered it twice, so one that folds a factor into its weights got wrong losses. An independent tester (a model) who read the fix found it. `eval()` now follows only if a layer is in training mode (`test_validation_enters_evaluation_mode_once`).
+
 **Test.** `test_validation_keeps_the_mode_of_a_layer_that_eval_skips`.

@@ -15,8 +15,12 @@
 
 It also compared only 256 sampled values with the first start's, so that a checkpoint with a few trained embedding rows was replaced silently. The same tester found that, and the comparison now uses digests (`test_checkpoint_with_one_trained_value_is_not_replaced`).
 
+**A third case.** The same tester found that a parameter which `after_load` changes, such as a target network, counted as training at every restart. With `after_load`, the end of each call now records all parameters as synced (`test_values_that_after_load_has_derived_are_no_training`).
+
+**Open.** A log of 0.5.0 has no such records. A checkpoint of its last sync is refused if a restore or an erasure precedes the first sync of 0.5.1. `test_checkpoint_of_release_0_5_0_is_replaced_after_a_restore` is a strict xfail.
+
 **Rejected.** Recording unchanged values under the earlier sequence works for each layer separately, so without `keep_module` it would mix two models.
 
-**Cost.** `state_dict()` computes two or three more digests of each shared tensor. The time is not measured.
+**Cost.** `state_dict()` computes two or three more digests of each shared tensor, and a call with `after_load` one more of each parameter. The time is not measured.
 
 **Tests.** `test_keep_module_false_refuses_only_training_after_the_erasure_of_a_neighbor`, `test_keep_module_false_refuses_only_training_that_follows_the_rollback`, `test_keep_module_false_replaces_the_checkpoint_of_a_lost_sync` and `test_seeded_module_is_accepted_after_an_interrupted_first_fit`.

@@ -341,3 +341,29 @@ def test_checkpoint_with_one_trained_value_is_not_replaced(single_node, create_f
     (restarted := create_module()).load_state_dict(module.state_dict())
     with pytest.raises(ConfigurationError, match="newer than the last sync"):
         restart(federation, restarted, keep_module=False)
+
+
+@pytest.mark.parametrize("method_name", ["sync", "fit"])
+def test_values_that_after_load_has_derived_are_no_training(federation, method_name):
+    def halve_weight(module):
+        module.body[0].weight.data /= 2
+
+    options = {"keep_module": False, "after_load": halve_weight}
+    adapter = TorchAdapter(federation.create_client(), module := Network(), **options)
+    if method_name == "fit":
+        adapter.fit(lambda module, _: train_module(module), lambda *_: 1.0, 10)
+    else:
+        train_module(module)
+        adapter.sync()
+    restarted = restart(federation, load_checkpoint(create_checkpoint(module)), **options)
+    train_module(restarted)
+    with pytest.raises(ConfigurationError, match="newer than the last sync"):
+        restart(federation, load_checkpoint(create_checkpoint(restarted)), **options)
+
+
+@pytest.mark.filterwarnings("ignore:The PyTorch API of nested tensors")
+def test_nested_buffer_that_cannot_be_saved_is_refused(federation):
+    module = Network()
+    module.register_buffer("rows", torch.nested.nested_tensor([torch.ones(2), torch.ones(3)]))
+    with pytest.raises(RuntimeError, match="(?i)nested"):
+        TorchAdapter(federation.create_client(), module, keep_module=False).sync()

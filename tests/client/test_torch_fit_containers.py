@@ -89,7 +89,15 @@ def create_nested_tensor():
         return torch.nested.nested_tensor([torch.ones(2), torch.ones(3)])
 
 
+def advance_jagged_tensor(tensor, is_training):
+    return int(tensor.add_(is_training).values()[0])
+
+
 STATES = {
+    "jagged_tensor": (
+        lambda: torch.nested.nested_tensor([torch.ones(2), torch.ones(3)], layout=torch.jagged),
+        advance_jagged_tensor,
+    ),
     "linked_list": (create_linked_list, lambda *_: 0),
     "nested_tensor": (create_nested_tensor, lambda *_: 0),
     "lazy_tensor": (lambda: [nn.UninitializedBuffer()], lambda *_: 0),
@@ -102,6 +110,7 @@ STATES = {
 OBJECT_MARK = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the object may be the program's, so it is not reset"
 )
+JAGGED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its inner tensor is not reset")
 CONTAINER_MARK = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the container may be the layer's, so it is reset"
 )
@@ -192,6 +201,7 @@ def test_scheduler_gives_the_uploads_of_sync(create_program, name, schedules_eac
         "nested_tensor",
         "lazy_tensor",
         pytest.param("object", marks=OBJECT_MARK),
+        pytest.param("jagged_tensor", marks=JAGGED_MARK),
     ],
 )
 def test_attribute_of_a_layer_gives_the_uploads_of_sync(create_program, name):  # noqa: F811

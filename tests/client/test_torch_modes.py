@@ -27,6 +27,25 @@ class EvalOverrideLayer(nn.Module):
         return self.trained(inputs) / (1 + self.is_scaled)
 
 
+class OptionalArgumentLayer(EvalOverrideLayer):
+    def eval(self, option=None):
+        return super().eval()
+
+
+class ForwardingLayer(nn.Sequential):
+    def __init__(self):
+        super().__init__(EvalOverrideLayer())
+
+    def eval(self):
+        super().eval()[0].eval()
+        return self
+
+
+FORWARDING_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing records that the child's eval() was called"
+)
+
+
 class ModelessLayer(nn.Sequential):
     def __init__(self):
         super().__init__(create_linear())
@@ -67,8 +86,10 @@ def list_flags(module):
         (lambda: nn.Sequential(EvalOverrideLayer()), "0"),
         (ModelessLayer, ""),
         (RequiredModeLayer, ""),
+        (OptionalArgumentLayer, ""),
+        pytest.param(ForwardingLayer, "", marks=FORWARDING_MARK),
     ],
-    ids=["own_eval", "eval_of_parent", "eval_of_child", "no_mode", "required_mode"],
+    ids=["own_eval", "eval_of_parent", "eval_of_child", "no_mode", "required_mode", "optional", "forwarding"],
 )
 def test_call_keeps_the_evaluation_mode(create_program, create_module, layer_name, run_call):  # noqa: F811
     program = create_program(create_module)
@@ -133,3 +154,18 @@ def test_sync_calls_no_eval_that_has_another_purpose(create_program, layer_type)
     run_sync(program)
     assert list_flags(program.module) == expected
     assert all(parameter.requires_grad for parameter in program.module.parameters())
+
+
+class NestingLayer(RequiredModeLayer):
+    depth = 0
+
+    def train(self, mode=True):
+        self.depth = 0 if mode else self.depth + 1
+        return super().train(mode)
+
+
+def test_validation_enters_evaluation_mode_once(create_program):  # noqa: F811
+    program, depths = create_program(NestingLayer), set()
+    program.module.eval()
+    program.fit_module(lambda module, _: depths.add(module.depth) or 1.0)
+    assert depths == {1}

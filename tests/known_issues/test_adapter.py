@@ -1,10 +1,12 @@
 """Open bugs of the PyTorch adapter."""
 
 import contextlib
+from unittest.mock import patch
 
 import pytest
 
 from fedkin import ConfigurationError, KeyConflictError
+from fedkin.client import transfer
 from tests.client.fixtures import create_federation, single_node
 from tests.client.torch_modules import nn, torch
 from tests.known_issues.marks import check_behavior, mark_known_issue
@@ -115,3 +117,29 @@ def test_small_checkpoint_beside_a_loaded_first_start_is_kept_or_refused(single_
     with contextlib.suppress(ConfigurationError):
         TorchAdapter(client, restarted)
     check_behavior(torch.equal(restarted.weight, module.weight), "the last sync has replaced the checkpoint")
+
+
+@mark_known_issue("the constructor loads a rollback's model also in a client that has never had another")
+def test_adapter_that_first_connects_after_a_rollback_keeps_its_module(single_node, create_federation):
+    federation = create_federation(single_node, export_parameters(module := create_module()))
+    late_client = federation.create_client("late", timeout_s=60)
+    sync_and_roll_back(federation, TorchAdapter(federation.create_client(timeout_s=60), module), module)
+    nn.init.ones_((trained := create_module()).weight)
+    TorchAdapter(late_client, trained, keep_module=True)
+    check_behavior(trained.weight.tolist() == [[1] * 4], f"the weight is {trained.weight}")
+
+
+@mark_known_issue("the log of release 0.5.0 does not say which recorded values were those of the last sync")
+def test_checkpoint_of_release_0_5_0_is_replaced_after_a_restore(single_node, create_federation, tmp_path):
+    federation = create_federation(single_node, export_parameters(module := create_module()))
+    adapter, admin = TorchAdapter(federation.create_client(timeout_s=60), module), single_node.admin
+    transfer.back_up_federation(admin, federation.name, tmp_path / "backup")
+    module.weight.data += 1
+    adapter.sync()
+    with patch("fedkin.client.pytorch.inference.checkpoints.has_equal_values", return_value=False):
+        (restarted := create_module()).load_state_dict(module.state_dict())
+    transfer.restore_federation(admin, tmp_path / "backup", replaces=True)
+    admin.resume_federation(federation.name, confirm=federation.name, keep_training=True)
+    with contextlib.suppress(ConfigurationError):
+        TorchAdapter(federation.create_client(timeout_s=60), restarted, keep_module=False)
+    check_behavior(not restarted.weight.any(), "the constructor has refused the checkpoint")

@@ -250,7 +250,8 @@ class TorchAdapter(Generic[Module]):
             load_parameters(self.model, parameters)
             with preserve_modes(module), torch.no_grad():
                 set_modes(self._program_modes)
-                module.eval()
+                if any(is_training for _, is_training in self._program_modes):
+                    module.eval()
                 return compute_loss(module, row_indexes)
 
         dataset = Dataset(train_parameters, evaluate_parameters, row_count, new_row_count, folds)
@@ -303,6 +304,7 @@ class TorchAdapter(Generic[Module]):
                     ModuleStructure(module), {name: previous_state.frozen_digests[name] for name in names}
                 )
                 self._client.complete_fit(call, result)
+                self._record_derived_values()
                 self._has_private_model, self._undo_upload = True, None
         except BaseException:
             state, unblended = previous_state, _select_unblended(shared)
@@ -461,9 +463,19 @@ class TorchAdapter(Generic[Module]):
         self._set_model(model, structure)
         self._load_cloud_tensors(structure, self._list_loaded_keys(structure))
         self._recorder.log.clear()
+        self._record_derived_values()
         self._buffer_digests = compute_buffer_digests(structure)
         self._parameter_digests = self._compute_parameter_digests(structure)
         return model
+
+    def _record_derived_values(self) -> None:
+        """What `after_load` has written differs from the model, but is no training."""
+        if self._after_load:
+            structure = ModuleStructure(self._module)
+            keys = (key for key in structure.tensors if not structure.is_buffer(key))
+            self._recorder.record_synced_tensors(
+                {structure.names[key]: structure.tensors[key] for key in keys}
+            )
 
     def _read_shared_parameters(self, structure: ModuleStructure) -> Parameters:
         """A federation may have a counter. It gets the value that the cluster already has."""

@@ -10,12 +10,12 @@ import torch
 
 
 def is_readable(tensor: torch.Tensor) -> bool:
-    """False without plain values in memory: lazy, offloaded, sharded, sparse, nested or quantized."""
+    """False for a tensor without plain values in memory: lazy, offloaded, sharded, sparse or quantized."""
     return (
         type(tensor).__torch_dispatch__ is torch.Tensor.__torch_dispatch__
         and not torch.nn.parameter.is_lazy(tensor)
         and tensor.layout == torch.strided
-        and not (tensor.is_meta or tensor.is_quantized or tensor.is_nested)
+        and not (tensor.is_meta or tensor.is_quantized)
     )
 
 

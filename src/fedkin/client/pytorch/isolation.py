@@ -190,8 +190,11 @@ def _call_train(layer: torch.nn.Module, is_training: bool) -> None:
 
 
 def _is_eval_inverse_of_train(layer: torch.nn.Module) -> bool:
-    """Beside the library's `train`, or with parameters, an override of `eval` has another purpose."""
-    return not (is_library_code(type(layer).train) or inspect.signature(layer.eval).parameters)
+    """Beside the library's `train`, or with required parameters, an override of `eval` has another purpose."""
+    with suppress(TypeError):
+        inspect.signature(layer.eval).bind()
+        return not is_library_code(type(layer).train)
+    return False
 
 
 def _has_mode_code(layer: torch.nn.Module) -> bool:

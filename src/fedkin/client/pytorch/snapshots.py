@@ -124,7 +124,8 @@ def _restore_dict(target: dict[Any, Any], content: dict[Any, Any]) -> None:
 
 def _has_dense_layout(tensor: torch.Tensor, values: torch.Tensor) -> bool:
     """Whether `tensor` is dense, with the shape and dtype of `values`."""
-    return is_readable(tensor) and (tensor.shape, tensor.dtype) == (values.shape, values.dtype)
+    is_dense = is_readable(tensor) and not tensor.is_nested
+    return is_dense and (tensor.shape, tensor.dtype) == (values.shape, values.dtype)
 
 
 def _is_unchanged(tensor: torch.Tensor, values: torch.Tensor) -> bool:

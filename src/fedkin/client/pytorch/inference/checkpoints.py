@@ -234,20 +234,30 @@ class CheckpointRecorder:
         is_tensor = isinstance(state := layer.get_extra_state(), torch.Tensor)
         self._record_tensors({name: state} if is_tensor else compute_state_digests({name: layer}))
 
+    def record_synced_tensors(self, tensors: dict[str, torch.Tensor]) -> None:
+        self._add_to_log(self._client.directory.state.highest_sequence, tensors, _SYNCED_PREFIX)
+
     def _record_tensors(self, tensors: dict[str, torch.Tensor]) -> None:
-        """A frozen backbone is skipped, since its digests would take long and nothing replaces it."""
-        self.log.add_tensors(
-            self.sequence if self._is_syncing else self._client.directory.state.highest_sequence,
-            self.rollback_version,
+        sequence = self.sequence if self._is_syncing else self._client.directory.state.highest_sequence
+        self._add_to_log(sequence, tensors)
+        cloud = self.cloud_tensors
+        self.record_synced_tensors(
             {
                 name: item
                 for name, item in tensors.items()
-                if name in self._tracked_names or item.requires_grad
+                if name in cloud and has_equal_values(item, cloud[name])
             }
-            | {
-                _SYNCED_PREFIX + name: item
+        )
+
+    def _add_to_log(self, sequence: int, tensors: dict[str, torch.Tensor], prefix: str = "") -> None:
+        """A frozen backbone is skipped, since its digests would take long and nothing replaces it."""
+        self.log.add_tensors(
+            sequence,
+            self.rollback_version,
+            {
+                prefix + name: item
                 for name, item in tensors.items()
-                if name in self.cloud_tensors and has_equal_values(item, self.cloud_tensors[name])
+                if name in self._tracked_names or item.requires_grad
             },
         )
 
