@@ -18,6 +18,12 @@
 | | 844d6d03, with the secret sketch seed | 2,592, 3,160, 2,807 | 3.68, 3.23, 3.59 | 676, 362, 404 |
 | 200,000 parameters, after those | 2143b62f | 1,243, 648, 821 | 9.79, 10.62, 8.62 | 949, 1,645, 1,606 |
 | | 844d6d03 | 938, 1,215, 812 | 8.52, 8.36, 9.59 | 1,379, 1,282, 1,477 |
+| 11,000 parameters, a fifth machine, whose host was busy | 2143b62f | 1,572, 1,013, 1,297 | 4.95, 5.45, 4.88 | 1,992, 1,172, 947 |
+| | f0f8b95e | 619, 1,002, 1,777 | 7.53, 5.65, 4.37 | 2,236, 1,338, 651 |
+| 200,000 parameters, after those | 2143b62f | 244, 553, 796 | 22.05, 11.90, 10.77 | 4,445, 1,410, 1,037 |
+| | f0f8b95e | 531, 601, 722 | 11.98, 11.79, 10.61 | 1,612, 1,485, 1,787 |
 
 CPU per sync is unchanged. In the first comparison, where the large models followed the small ones on one cluster, their throughput fell by 17%. The second, with the large models alone, did not repeat that, and 0.5.0 itself varied as much.
 The third and fourth had the order of the first, and did not repeat it either: the throughput of large models varies by a third between runs of one commit. No comparison has an archive, whose [checks](verified-backups.md) have their own cost.
+
+In the fifth, the virtual CPUs waited for the host about as long as they ran, so single runs differ threefold. Its medians of wall time and CPU time are within the range of 0.5.0, and it could not show a small cost.

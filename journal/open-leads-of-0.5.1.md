@@ -93,6 +93,10 @@ Paths are under `src/fedkin/`.
 | On a public bakery's sales, last week's sales beat the agent over 12 weeks (22.9 against 25.9). That gap is not explained | Seen |
 | After one store-wide promotion week in 100 days, the next is forecast 42% too high, as in 0.5.0 | Seen. Another input gave 13% |
 | A young store's cycle of four weeks is ordered lower than before its rise stopped counting as growth: 4,172 against 5,271, for a demand of 11,200 | Seen |
+| A day with two channels that is exported twice without a header can be summed silently, as in 0.5.0. So were 2 of 150 files with about one unit a row and a re-exported day | Seen |
+| 2 of 300 sparse files with a wholly unreadable recent day are not refused | Seen |
+| A Parquet `Duration` column named `promotion` flags every row | Seen |
+| A closed weekday is forecast as open after one exceptional opening and three stated closures | Seen |
 | Of exports with the same last day, `--overlap replace` keeps the upper one if the lower has a wider range and lower figures. 0.5.0 asked | Seen |
 | After three weeks of sales on only two weekdays the order is 50 for 140, against 125 in 0.5.0 | Seen |
 
