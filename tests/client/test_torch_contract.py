@@ -365,5 +365,5 @@ def test_values_that_after_load_has_derived_are_no_training(federation, method_n
 def test_nested_buffer_that_cannot_be_saved_is_refused(federation):
     module = Network()
     module.register_buffer("rows", torch.nested.nested_tensor([torch.ones(2), torch.ones(3)]))
-    with pytest.raises(RuntimeError, match="(?i)nested"):
+    with pytest.raises(RuntimeError, match=r"(?i)nested"):
         TorchAdapter(federation.create_client(), module, keep_module=False).sync()

@@ -190,7 +190,7 @@ def _call_train(layer: torch.nn.Module, is_training: bool) -> None:
 
 
 def _is_eval_inverse_of_train(layer: torch.nn.Module) -> bool:
-    """Beside the library's `train`, or with required parameters, an override of `eval` has another purpose."""
+    """Beside the library's `train`, or with required parameters, an own `eval` has another purpose."""
     with suppress(TypeError):
         inspect.signature(layer.eval).bind()
         return not is_library_code(type(layer).train)
