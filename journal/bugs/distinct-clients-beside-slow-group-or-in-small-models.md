@@ -9,7 +9,8 @@
 1. A hardly trained group is near the initial parameters. It had half of the peers' distance, like the precise members of the client's own group.
 2. In few dimensions, chance made the group over 1.5 times as distant as the peers, so it counted as another group.
 
-**Fix.** `_measure_precise_noise` scales a slow candidate whose updates still continue its change to the client's length. The upper bound for `k` parameters is at least `exp(5/sqrt(k+1))`, up to 4, which exceeds 1.5 only below 152 parameters.
+**Fix.** `_measure_precise_noise` scales a slow candidate whose updates still continue its change to the client's length. That has [a cost](slow-members-separate-fast-members.md).
+For small models, the upper bound for `k` parameters was raised to `exp(5/sqrt(k+1))`, up to 4. **That part [is undone](small-alike-group-splits-beside-precise-group.md), so the second cause is open.** The figures below include it. Without it, the second to fourth rows have 1.25, 1.25 and 1.03, and the first and last are unchanged.
 Undoing 71d37b2b was no option: it would bring back nine bugs, and lose the gains of the last two rows below.
 
 **Measured** as the geometric mean of the RMSE over that alone, in 40 fleets of each kind that chose nothing. The count above 1.3 is in brackets. *After* includes the repairs for
@@ -34,4 +35,4 @@ With 3 to 20 parameters, development fleets have 1.16, against 1.25 before and 1
 **Failed attempts.** A lower bound of 1 / 1.5 for scaled candidates left the first row at 1.08, for the same reason. Scaling every shorter candidate did not help small models (1.29).
 `_find_slow_members` and `_measure_precise_noise` now share their unblending, but stay two estimates.
 
-**Tests.** `test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly` and `test_distinct_clients_with_small_models_mostly_do_as_well_as_alone_beside_a_precise_group`.
+**Tests.** `test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly`. `test_distinct_clients_with_small_models_mostly_do_as_well_as_alone_beside_a_precise_group` is an expected failure.

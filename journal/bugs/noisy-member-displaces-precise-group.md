@@ -10,6 +10,6 @@
 
 **Measured** on 40 fleets that chose nothing, as the RMSE over that alone: from 2.54 to 1.04, as with 0.5.0. On development fleets, the first condition alone left 1.11, and the second 1.24.
 
-**Cost.** The active clients of a slowed group have 0.856 instead of 0.835 (0.5.0: 0.893). Two of them are now too few to measure their own noise.
+**Cost.** The active clients of a slowed group have 0.856 instead of 0.835 (0.5.0: 0.893). [Two of them](two-active-clients-leave-slowed-group.md) are now too few to measure their own noise.
 
 **Test.** `test_noisy_member_of_a_precise_group_does_not_draw_a_distinct_client_into_it`.

@@ -135,6 +135,18 @@ def test_lengthened_statistics_are_compared_on_the_shared_rows(upgraded_count, i
     assert fleet.sync(5) == set(range(upgraded_count if is_outlier else 0, 5))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="their earlier levels include rows that the client lacks"
+)
+@pytest.mark.parametrize("upgraded_count", [1, 2])
+def test_lengthened_statistics_two_shapes_ahead_are_compared_on_the_shared_rows(upgraded_count):
+    variances = [np.float32([0.01] * 12 + [1] * added_count) for added_count in (0, 4, 8)]
+    fleet = ExtendedFleet(*(FIRST | {"first.running_var": each} for each in variances))
+    for client in range(5):
+        fleet.sync(client, 3 if client < upgraded_count else 1)
+    assert fleet.sync(5) == set(range(5))
+
+
 def test_rollback_restores_the_added_levels():
     sketch, traits = ExtendedFleet(FIRST | ADDED).inspect_upload(0, 1, {})
     data = restore_profile(b"", [InspectedUpload.from_sketch(sketch, traits[0])], [1.0], [], 0)

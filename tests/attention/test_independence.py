@@ -241,14 +241,13 @@ def test_distinct_clients_do_as_well_as_alone_beside_a_group_that_trains_slowly(
     assert np.mean(ratios) < 1.15, np.round(ratios, 2)
 
 
-def test_distinct_clients_with_small_models_mostly_do_as_well_as_alone_beside_a_precise_group():
-    members, ratios = create_groups(1, 10, 160) + create_groups(6, 1, 160, 1), []
-    for seed in range(24):
-        fleet = MemberFleet(members, seed, 40, 0.05)
-        share_coefficients(fleet, 0.5)
-        fleet.run_passes(50)
-        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[10:].mean())
-    assert np.count_nonzero(np.array(ratios) > 1.5) <= 4, np.round(ratios, 1)
+def test_alike_noisy_clients_with_small_models_pool_beside_a_different_precise_group():
+    members, self_weights = [Member(0, 40, noise_factor=10)] * 12 + create_groups(1, 8, 400, 1), []
+    for seed in range(8):
+        fleet = MemberFleet(members, seed, 30, 0.1)
+        share_coefficients(fleet, 0.3)
+        self_weights.append(np.diagonal(fleet.run_passes(50)[-1])[:12].mean())
+    assert np.mean(self_weights) < 0.5, np.round(self_weights, 2)
 
 
 @seeds

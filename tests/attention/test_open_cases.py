@@ -133,3 +133,35 @@ def test_slow_distinct_client_does_as_well_as_alone_beside_unrelated_groups(grou
         fleet.learning_rates[0] *= 0.1
         fleet.run_passes(100)
     assert compute_mean_ratio(fleets, 1) < 1.3
+
+
+@expect_failure("in few dimensions, chance makes the group over 1.5 times as distant as their peers")
+def test_distinct_clients_with_small_models_mostly_do_as_well_as_alone_beside_a_precise_group():
+    members, ratios = create_groups(1, 10, 160) + create_groups(6, 1, 160, 1), []
+    for seed in range(24):
+        fleet = MemberFleet(members, seed, 40, 0.05)
+        share_coefficients(fleet, 0.5)
+        fleet.run_passes(50)
+        ratios.append((fleet.compute_errors() / fleet.compute_errors(is_local=True))[10:].mean())
+    assert np.count_nonzero(np.array(ratios) > 1.5) <= 4, np.round(ratios, 1)
+
+
+@expect_failure("scaled to the length of a noisy upload, the slow members look like another, precise group")
+def test_fast_clients_pool_beside_slow_members_of_their_group():
+    self_weights = []
+    for seed in range(6):
+        fleet = MemberFleet(create_groups(1, 16, 100), seed, 100, 1.0)
+        fleet.learning_rates[6:] *= 0.03
+        self_weights.append(np.diagonal(fleet.run_passes(50)[-1])[:6].mean())
+    assert np.mean(self_weights) < 0.5, np.round(self_weights, 2)
+
+
+@expect_failure("one active peer may be a noisy member, so the slow members set the noise level")
+def test_two_active_clients_pool_after_the_rest_of_their_group_has_slowed():
+    self_weights = []
+    for seed in range(6):
+        fleet = MemberFleet(create_groups(1, 10, 100), seed, 100, 0.5, 0.1)
+        fleet.run_passes(20)
+        fleet.learning_rates[2:] *= 0.1
+        self_weights.append(np.diagonal(fleet.run_passes(50)[-1])[:2].mean())
+    assert np.mean(self_weights) < 0.7, np.round(self_weights, 2)

@@ -14,7 +14,6 @@ from fedkin.attention.kernels import (
     Indexes,
     compile_kernel,
     compute_dot,
-    count_nonzero,
     find_positive_median,
     find_ranked_value,
     find_smallest,
@@ -191,8 +190,7 @@ def _measure_precise_noise(
     nearest = clients[peers[find_smallest(distances[peers], _REFERENCE_COUNT)]]
     reference = _compute_median_distance(rows, nearest, own, min_rate)
     ratio = constants.unblended_distance_ratio
-    chance_ratio = math.exp(constants.distance_chance_gain / math.sqrt(count_nonzero(own) + 1))
-    max_distance = reference * max(ratio, min(chance_ratio, constants.noise_radius))
+    max_distance = reference * ratio
     equidistant_noises, nearer_count = np.zeros(len(clients)), 0
     max_idle_rate = constants.max_idle_rate_ratio * get_probe_rate(profile, constants.min_rate)
     max_rounding = _MAX_ROUNDING_RATIO * compute_dot(query.sketch, query.sketch)
