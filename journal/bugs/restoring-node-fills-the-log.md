@@ -16,3 +16,6 @@ The first trim follows up to 60 s later. Recording the quorum's positions during
 **Cost.** A node whose copy takes longer than that starts again, until the load falls or the quota is raised. The log of a single node has no quota, so only the 30 minutes limit it.
 
 **Tests.** `test_log_is_not_kept_for_a_restoring_node_until_it_exceeds_the_quota`, `test_missed_status_of_a_restoring_node_does_not_fill_the_log` and `test_quota_usage_counts_the_used_pages_of_a_member_that_accepts_writes`.
+
+**Open.** An independent tester (a model) who read that fix found an outage of 9 to 11 s, instead of 25 s, with a quota of 4 MiB. The first trim follows the end of the wait by 60 s, so a quota below about 130 s of entries still fills.
+Sampling the positions during the wait was rejected by reading: the node that has just received its snapshot needs those 60 s to catch up. `test_log_with_a_small_quota_is_trimmed_before_it_is_full` is a strict xfail.

@@ -138,3 +138,9 @@ def test_unreadable_trim_bound_accepts_no_peer(tmp_path):
 async def test_second_node_trims_although_the_first_seems_healthy(list_trimmed_positions, monkeypatch):
     monkeypatch.setattr(trimming, "_REPETITION_INTERVAL_S", 1e-9)
     assert (await list_trimmed_positions(SERVING, 30))[-1] == 19
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first trim follows the wait by 60 s")
+async def test_log_with_a_small_quota_is_trimmed_before_it_is_full(list_trimmed_positions):
+    """The quota holds 20 positions, and a stopped node makes the log keep 12."""
+    assert await list_trimmed_positions(PeerStatus(is_restoring=True), 20, usage_per_position=0.05) != []

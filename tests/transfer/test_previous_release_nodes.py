@@ -104,3 +104,19 @@ def test_resumption_keeps_a_setting_that_the_previous_release_has_set_to_the_val
         run_command(cluster, *RESUME, "--take-over", "--keep-training")
         if cluster.admin.get_federation("chain").settings.neighbor_count != count:
             pytest.fail("the resumption has overridden neighbor_count")
+
+
+@pytest.mark.skipif(not has_previous_release(), reason="the repository lacks the previous release")
+@mark_open("only the finalization derives that an import of release 0.5.0 has replaced a federation")
+def test_upgraded_node_asks_about_the_training_after_a_replacement_by_the_previous_release(tmp_path):
+    install_previous_release()
+    cluster = LocalCluster(1, node_command=LAUNCHER)
+    (release_path := get_release_path(cluster.configs[0])).write_text(str(PREVIOUS_RELEASE_OFFSET))
+    with cluster:
+        create_federation(cluster)
+        transfer.back_up_federation(cluster.admin, "chain", tmp_path / "backup")
+        transfer.restore_federation(cluster.admin, tmp_path / "backup", replaces=True)
+        release_path.write_text("0")
+        restart_nodes(cluster)
+        with pytest.raises(ConflictError, match="--keep-training"):
+            cluster.admin.resume_federation("chain", confirm="chain", take_over=True)
