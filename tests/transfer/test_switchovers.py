@@ -25,7 +25,7 @@ from tests.archive.clusters import (
     sync_client,
 )
 from tests.archive.test_continuous_backup import SETTINGS, wait_for_backfill, wait_for_backup
-from tests.http.raw_client import RawClient
+from tests.http.raw_client import RawClient, create_body
 from tests.transfer.commands import get_status, run_command, suspend_federation
 from tests.transfer.former_owners import RESTORE, create_archive_link, cut_off_owner, wait_until_unowned
 from tests.transfer.test_open_limits import mark_open
@@ -95,6 +95,30 @@ def test_rollback_of_models_does_not_hide_the_unarchived_uploads_of_a_former_own
         run_command(owner, *RESTORE, "--replace")
 
 
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_restore_in_a_former_owner_keeps_an_unarchived_upload_below_the_highest_sequence(
+    is_archived, tmp_path
+):
+    with cut_off_owner(tmp_path) as outage:
+        owner = outage.owner
+        outage.restore_mount()
+        assert sync_client(outage.client, 4).status == 200
+        wait_for_backup(owner)
+        if not is_archived:
+            outage.archive.with_name("mount").unlink()
+        assert outage.client.send("PUT", "/uploads/3", create_body(3, size=4)).status == 200
+        if is_archived:
+            wait_for_backup(owner)
+        outage.take_over_federation()
+        outage.restart_owner()
+        plan = owner.admin.get_take_over_plan("chain", checks_owner=False)
+        assert plan.unarchived_sequences == ({} if is_archived else {"a": 3})
+        if not is_archived:
+            assert "only this copy has" in run_command(owner, *RESTORE, "--replace", exit_code=1)
+            run_command(owner, "federation", "backup", "chain", tmp_path / "backup")
+        run_command(owner, *RESTORE, "--replace")
+
+
 @pytest.mark.parametrize("is_rotated_again", [False, True])
 def test_archived_rotation_during_a_suspension_does_not_block_the_failback(is_rotated_again, tmp_path):
     options = {"archive": tmp_path / "archive", "node_settings": SETTINGS}
@@ -151,10 +175,15 @@ def test_status_waits_for_one_plan_during_an_outage_of_the_archive(errors, expec
     assert admin.get_take_over_plan.call_count == expected_count
 
 
-def suspend_with_statuses(monkeypatch, archive_statuses):
-    """Return how many of them the suspension has read."""
+def suspend_with_statuses(monkeypatch, archive_statuses, stale_count=0):
+    """Return how many of them the suspension has read. The first `stale_count` precede the suspension."""
     phase = Mock(phase="suspended", archive_state="archived", backfill=None)
-    fetch_status = Mock(side_effect=(Mock(archive=each, level=2) for each in archive_statuses))
+    fetch_status = Mock(
+        side_effect=(
+            Mock(archive=each, level=2, suspended_federations=["f"] * (index >= stale_count))
+            for index, each in enumerate(archive_statuses)
+        )
+    )
     with AdminClient(["http://127.0.0.1:1"], "token") as admin:
         monkeypatch.setattr(admin, "get_phase", Mock(return_value=phase))
         monkeypatch.setattr(admin, "get_cluster_status", fetch_status)
@@ -175,6 +204,11 @@ def test_suspension_fails_if_its_backup_stalls_without_an_error(fields, monkeypa
     monkeypatch.setattr("fedkin.client.admin.api._BACKUP_TIMEOUT_S", 0)
     with pytest.raises(UnavailableError, match="is suspended, but its continuous backup"):
         suspend_with_statuses(monkeypatch, [ArchiveStatus("url", **fields)] * 3)
+
+
+def test_suspension_ignores_the_lag_of_a_node_that_has_not_applied_it(monkeypatch):
+    statuses = [ArchiveStatus("url"), ArchiveStatus("url", backup_lags_s={"f": 2.5}), ArchiveStatus("url")]
+    assert suspend_with_statuses(monkeypatch, statuses, stale_count=1) == 3
 
 
 def test_suspension_of_a_suspended_copy_warns_if_the_cluster_writes_no_backup(tmp_path, caplog):

@@ -203,7 +203,9 @@ class AdminApi:
                 return next(iter(archive.errors.values()))
             # Only a lag of 0 depends on no clock. Beside release 0.5.0, or under syncs, it may never be 0.
             max_lag_s = 0.0 if status.phase == "suspended" and cluster.level >= 2 else elapsed_s
-            if archive.backup_lags_s.get(name, 0.0) <= max_lag_s:
+            # A node answers from its own replica, which has all uploads once it has the suspension.
+            is_stale = status.phase == "suspended" and name not in cluster.suspended_federations
+            if not is_stale and archive.backup_lags_s.get(name, 0.0) <= max_lag_s:
                 if name not in archive.incomplete_backups:
                     return None
                 if status.backfill:  # Only the repetition of an interrupted move or restore may end it.

@@ -27,6 +27,7 @@ from fedkin.server.backup.formats import Manifest, Segment
 from fedkin.server.backup.predecessors import find_source_backup
 from fedkin.server.backup.segment_reader import SegmentReader
 from fedkin.server.state.context import NodeContext
+from fedkin.server.transfer.reordered_uploads import list_reordered_uploads
 
 
 async def find_later_upload(
@@ -82,7 +83,11 @@ async def list_unarchived_receipts(
     upload_ids = np.where(rows["upload"]["federation_id"] != 0, rows["upload"]["upload_id"], 0)
     is_later = np.maximum(upload_ids, rows["replaced_upload_id"]) > max(last_upload_id, archived_upload_id)
     clients = [federation.clients_by_index[index] for index in np.flatnonzero(is_later)]
-    receipts = []
+    receipts = [
+        each.get_receipt()
+        for each in await list_reordered_uploads(context.replica, federation, archived_upload_id)
+        if each.received_at_s > lifecycle.backup_time_s
+    ]
     for client, upload in zip(
         clients, await lookups.find_last_uploads(context.replica, clients), strict=True
     ):

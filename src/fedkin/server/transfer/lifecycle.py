@@ -22,6 +22,7 @@ from fedkin.server.state.phases import (
     create_phase_status,
 )
 from fedkin.server.timeouts import COMPLETION_TIMEOUT_S
+from fedkin.server.transfer.reordered_uploads import list_reordered_uploads
 
 _CLIENTS_PER_STEP = 1024
 
@@ -92,7 +93,7 @@ class LifecycleService:
         return self._context.state.cluster.abandoned_imports.get(name) == source_id
 
     async def record_backup(self, name: str, time_s: float) -> None:
-        """A suspended federation's file has the time of its restore point, which omits replaced uploads."""
+        """A suspended federation's file has its restore point's time, which can precede an upload."""
         federation = await self._admin.read_federation(name)
         lifecycle = federation.lifecycle
         if (
@@ -102,6 +103,7 @@ class LifecycleService:
         ):
             clients = [each for each in federation.clients_by_index if each.replaced_upload_id]
             uploads = await lookups.find_last_uploads(self._context.replica, clients)
+            uploads += await list_reordered_uploads(self._context.replica, federation)
             time_s = max([time_s, *(each.received_at_s for each in uploads if each)])
         await self._context.ledger.commit(BackupRecord(name, time_s))
 
