@@ -10,6 +10,7 @@
 Refusing `finalize` beside an unresumed restore was rejected, since finalizing first is the workaround of a known issue of `resume`.
 
 **Cost.** A restore under the name of a deleted federation counts as a replacement too, if it is unresumed at the finalization. Its `resume` then needs the statement, and it cannot become a rehearsal of this cluster's own backup until it is deleted and restored again.
+So does [a restore that was repeated](repeated-restore-needs-a-statement-after-finalize.md), since the second import deletes the first. Until the finalization, the node that ran 0.5.0 still skips both checks.
 
 **Not changed.** 0.5.0 also drops `source_endpoints` and `skipped_claim_index`, and nothing can derive them. By the code, such a node omits the hint about a move's source, or reports an upload of the skipped backup as missing.
 
