@@ -49,7 +49,10 @@ Paths are under `src/fedkin/`.
 | If a rollback's branch has no upload before its point, the times still repeat it on another branch's unrelated round (`_find_target`) | Seen |
 | A rollback leaves out a client that is enrolled and syncs while its fence is committed, or that keeps a model with an expired lineage and syncs during the plan | Read |
 | Before `cluster finalize`, `suspend` can stop waiting early if the writer's clock is ahead. So can a move's wait for the source's backup | Read |
-| The check of a former owner's unarchived uploads ignores one that was applied below the client's highest sequence | Read |
+| The check of a former owner's unarchived uploads misses one below the client's highest sequence if the history is unreadable, or the copy never had a continuous backup | Read |
+| A move's `wait_for_source_backup` trusts the status of a node that is cut off | Read |
+| An erasure's rebuild can keep a discarded upload if the rollback's point is unknown, as in 0.5.0 | Read |
+| After `restore --replace`, exact models of a rollback were once reported as inexact. After `--allow-expired`, `source_version` is 0 | Seen |
 | After a restore into a new cluster, `--to-round` with a round id of the lost history means another point | Read |
 | `cluster init --replaces` lists a deleted federation as one to restore | Seen |
 | A rollback of a client that was erased since the point gives the initial parameters with `is_exact` | Seen |
@@ -82,6 +85,8 @@ Paths are under `src/fedkin/`.
 |---|---|
 | In the first sync after a rollback of all clients, unlike groups get a median weight of 0.12, and none three syncs later | Seen |
 | One noisy scalar, such as a temperature, keeps three distinct groups averaged, at 4.6 times the error alone | Seen |
+| Alike, noisy clients with small models beside a precise group: 6 of 40 fleets are over 10% worse than with 0.5.0, and 19 better | Seen |
+| Eight alike networks with 20 rows beside a precise group have an error of 0.67, against 0.62 with 0.5.0 | Seen |
 | Distinct clients do worse than with 0.5.0 beside a group of which half syncs rarely, or after a precise group has gone offline | Seen |
 | A node of 0.5.0 can carry an outdated `addition_count`, and one of its profiles without an upload skips the check of added statistics | Read |
 
