@@ -51,7 +51,6 @@ Paths are under `src/fedkin/`.
 | Before `cluster finalize`, `suspend` can stop waiting early if the writer's clock is ahead. So can a move's wait for the source's backup | Read |
 | The check of a former owner's unarchived uploads misses one below the client's highest sequence if the history is unreadable, or the copy never had a continuous backup | Read |
 | A move's `wait_for_source_backup` trusts the status of a node that is cut off | Read |
-| An erasure's rebuild can keep a discarded upload if the rollback's point is unknown, as in 0.5.0 | Read |
 | After `restore --replace`, exact models of a rollback were once reported as inexact. After `--allow-expired`, `source_version` is 0 | Seen |
 | After a restore into a new cluster, `--to-round` with a round id of the lost history means another point | Read |
 | `cluster init --replaces` lists a deleted federation as one to restore | Seen |

@@ -12,7 +12,7 @@
 
 **A bug in this fix.** An independent tester (a model) who read it found that the adapter then called an `eval` that scores a batch, which raised, and one that freezes a backbone. It now calls only an `eval` without required parameters beside an override of `train`. `test_sync_calls_no_eval_that_has_another_purpose` shows it.
 
-That repair first also skipped an `eval` with an optional parameter, which the tester found too.
+That repair first also skipped an `eval` with an optional parameter, which the tester found too. Accepting those makes `sync` raise `TypeError` for a scoring method whose parameters all have defaults, as a further tester (a model) showed. That error is preferred to the silent one, and is a strict xfail.
 
 **Open.** If a program, or a parent's `eval`, calls `eval()` on a child too, that call is not repeated. The case `forwarding` is a strict xfail. Release 0.5.0 is right there, since it never left evaluation mode.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Validation first returns to the program's modes, as a training pass does.
 
-**A bug in this fix.** A module that was in evaluation mode entered it twice, so one that folds a factor into its weights got wrong losses. An independent tester (a model) who read the fix found it. `eval()` now follows only if a layer is in training mode (`test_validation_enters_evaluation_mode_once`).
+**A bug in this fix.** A module that was in evaluation mode entered it twice, so one that folds a factor into its weights got wrong losses. An independent tester (a model) who read the fix found it. It is open, and 0.5.0 was worse there: `test_validation_enters_evaluation_mode_once` is a strict xfail.
+
+**Failed attempt.** Calling `eval()` only if a layer is in training mode skipped an override of `eval` alone, which another tester (a model) found. It is undone (`test_validation_calls_an_override_of_eval_also_in_evaluation_mode`).
 
 **Test.** `test_validation_keeps_the_mode_of_a_layer_that_eval_skips`.

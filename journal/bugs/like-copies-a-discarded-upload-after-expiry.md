@@ -18,3 +18,5 @@ The same happened after 15 further rollbacks of the canary.
 **A bug in this fix,** found by an independent tester (a model) of restores. An erasure's rebuild ran the same check, so it gave the initial parameters to a copy of a restored model once the rollback's lineages had expired. So did `--like` of that copy.
 The rebuild now treats a rollback with an unknown point as release 0.5.0 does: it keeps the input, or replaces it by its client's latest upload. A source that is itself a `like` copy counts as built at the round of that copy.
 The tests are `test_first_model_keeps_its_other_inputs_after_a_rollbacks_lineage_has_expired` and `test_erasure_keeps_the_inputs_of_a_first_model_from_before_an_expired_rollback`.
+
+**Open.** Another independent tester (a model) showed the cost of that repair: the rebuild of an idle client's first model keeps a discarded upload, as in 0.5.0, and a copy of that model has it too. `test_rebuild_of_a_first_model_has_no_upload_that_an_expired_rollback_has_discarded` is a strict xfail.

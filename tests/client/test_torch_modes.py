@@ -139,6 +139,14 @@ class ScoringLayer(RequiredModeLayer):
         return self.train(False)(inputs).mean()
 
 
+class OptionalScoringLayer(ScoringLayer):
+    def eval(self, inputs=None):
+        return super().eval(inputs)
+
+
+SCORING_MARK = pytest.mark.xfail(strict=True, raises=TypeError, reason="its signature is that of a mode's")
+
+
 class FreezingLayer(nn.Sequential):
     def __init__(self):
         super().__init__(create_linear())
@@ -147,7 +155,9 @@ class FreezingLayer(nn.Sequential):
         return super().eval().requires_grad_(False)
 
 
-@pytest.mark.parametrize("layer_type", [ScoringLayer, FreezingLayer])
+@pytest.mark.parametrize(
+    "layer_type", [ScoringLayer, FreezingLayer, pytest.param(OptionalScoringLayer, marks=SCORING_MARK)]
+)
 def test_sync_calls_no_eval_that_has_another_purpose(create_program, layer_type):  # noqa: F811
     program = create_program(layer_type)
     expected = list_flags(program.module.train(False))
@@ -164,8 +174,29 @@ class NestingLayer(RequiredModeLayer):
         return super().train(mode)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="eval() follows the return to the modes")
 def test_validation_enters_evaluation_mode_once(create_program):  # noqa: F811
     program, depths = create_program(NestingLayer), set()
     program.module.eval()
     program.fit_module(lambda module, _: depths.add(module.depth) or 1.0)
     assert depths == {1}
+
+
+class SamplingLayer(nn.Sequential):
+    def __init__(self):
+        super().__init__(create_linear())
+
+    def eval(self):
+        self.is_sampling = False
+        return super().eval()
+
+
+def test_validation_calls_an_override_of_eval_also_in_evaluation_mode(create_program):  # noqa: F811
+    program, flags = create_program(SamplingLayer), set()
+    program.module.eval()
+    program.adapter.fit(
+        lambda module, _: setattr(module, "is_sampling", True),
+        lambda module, _: flags.add(module.is_sampling) or 1.0,
+        len(INPUTS),
+    )
+    assert flags == {False}

@@ -228,3 +228,19 @@ def test_erasure_keeps_the_inputs_of_a_first_model_from_before_an_expired_rollba
     run_command(cluster, "client", "erase", name, "store-1", "--confirm", "store-1")
     version = cluster.admin.get_client_status(name, "new").version
     assert list_input_ids(cluster.admin.get_lineage(name, "new", version)) == {"store-0", "store-2"}
+
+
+@mark_known_issue("a rebuild keeps an input if the point of its client's rollback is unknown")
+def test_rebuild_of_a_first_model_has_no_upload_that_an_expired_rollback_has_discarded(cluster, name):
+    fleet = create_averaging_fleet(cluster, name)
+    round_id = fleet.run_rounds(2)
+    fleet.run_rounds(1)
+    assert ("store-0", 3) in list_sequences(create_first_model(cluster, name, "new", "store-0"))
+    fleet.roll_back(to_round=round_id, client_ids=["store-0"])
+    fleet.read_models()
+    fleet.run_rounds(2)
+    expire_lineage(cluster, name, 4)
+
+    run_command(cluster, "client", "erase", name, "store-1", "--confirm", "store-1")
+    model = cluster.admin.get_lineage(name, "new", cluster.admin.get_client_status(name, "new").version)
+    check_behavior(("store-0", 3) not in list_sequences(model), "the rebuild has the discarded upload")

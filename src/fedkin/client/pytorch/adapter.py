@@ -250,8 +250,7 @@ class TorchAdapter(Generic[Module]):
             load_parameters(self.model, parameters)
             with preserve_modes(module), torch.no_grad():
                 set_modes(self._program_modes)
-                if any(is_training for _, is_training in self._program_modes):
-                    module.eval()
+                module.eval()
                 return compute_loss(module, row_indexes)
 
         dataset = Dataset(train_parameters, evaluate_parameters, row_count, new_row_count, folds)
