@@ -620,7 +620,27 @@ def test_header_that_only_starts_with_a_shift_or_till_names_no_channel(tmp_path,
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later export has the same rows")
-def test_saved_answer_keeps_a_larger_second_channel_under_an_unknown_header(tmp_path):
+@pytest.mark.parametrize("header", ["Source", "Channel description"])
+def test_saved_answer_keeps_a_larger_second_channel_under_an_unknown_header(tmp_path, header):
     rows = {day: [(9, "Market")] * 14 for day in range(7, 29, 7)}
-    total, _ = write_labeled_days(path := tmp_path / "sales.csv", ("Source", "Shop"), rows)
+    total, _ = write_labeled_days(path := tmp_path / "sales.csv", (header, "Shop"), rows)
     assert read_total(path, "--copies rows=drop") == total
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fewer units count as a second channel")
+def test_corrected_export_with_fewer_units_and_another_label_gets_a_question(tmp_path):
+    rows = {day: [(index % 3 - 1, 2) for index in range(20)] for day in (5, 15, 25)}
+    _, last_total = write_labeled_days(path := tmp_path / "sales.csv", ("Revision", 1), rows, True)
+    find_answers(path, last_total)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal first receipts count as a repetition")
+def test_two_tills_that_are_sorted_by_receipt_need_no_question(tmp_path):
+    generator, rows = np.random.default_rng(0), []
+    for till in (1, 2):
+        for receipt in range(1, 20):
+            for date in DATES:
+                product = 0 if receipt == 1 else generator.integers(PRODUCT_COUNT)
+                rows.append(f"{date},{receipt},{till},P{product},1")
+    (path := tmp_path / "sales.csv").write_text("\n".join(["date,receipt,till,product,units", *rows, ""]))
+    assert read_total(path) == len(rows)

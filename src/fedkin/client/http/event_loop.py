@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import os
+import queue
 import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
@@ -30,11 +31,25 @@ def get_background_loop() -> asyncio.AbstractEventLoop:
 
 def run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
     """Run `coroutine` on the background loop. Works from any thread, also one that runs its own loop."""
-    future = asyncio.run_coroutine_threadsafe(coroutine, get_background_loop())
+    # A KeyboardInterrupt can leave the lock of a `concurrent.futures.Future` held, which blocks the loop.
+    finished_tasks: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+    loop, tasks = get_background_loop(), []
+
+    def start_task() -> None:
+        tasks.append(task := loop.create_task(coroutine))
+        task.add_done_callback(finished_tasks.put)
+
+    def cancel_task() -> None:
+        for task in tasks:
+            task.cancel()
+
     try:
-        return future.result()
-    finally:
-        future.cancel()  # Stops the request after KeyboardInterrupt.
+        loop.call_soon_threadsafe(start_task)
+        task = finished_tasks.get()
+    except BaseException:
+        loop.call_soon_threadsafe(cancel_task)  # Stops the request after KeyboardInterrupt.
+        raise
+    return task.result()
 
 
 @atexit.register
