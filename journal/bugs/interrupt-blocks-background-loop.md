@@ -9,6 +9,7 @@ The loop's thread then waits for it when it delivers the result, and so does eve
 
 **Fix.** The caller waits on a `queue.SimpleQueue`, which is written in C and holds no lock between bytecodes.
 
-**Cost.** Not measured. A call sends as many messages to the loop as before.
+**Cost.** The time is not measured. An independent tester (a model) who read the fix found that a call on gevent's native thread pool now raises `LoopExit`, probably since gevent replaces that queue. That is open, and the hang was judged worse.
+A coroutine that ends cancelled now raises asyncio's `CancelledError`, and not that of `concurrent.futures`.
 
 **Test.** `test_call_after_an_interrupt_at_any_function_boundary_returns`.
