@@ -11,12 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from tests.client.test_torch_fit_isolation import create_linear, create_program  # noqa: F401
 from tests.client.torch_modules import nn, torch
 
 # isort: split
 from torch.fx.immutable_collections import immutable_dict, immutable_list
 from torch.optim import lr_scheduler
+
+from tests.client.test_torch_fit_isolation import create_linear, create_program  # noqa: F401
 
 SCHEDULERS = {
     "multi_step": lambda optimizer: lr_scheduler.MultiStepLR(optimizer, [2, 4], 0.5),

@@ -3,8 +3,10 @@
 import pytest
 
 from fedkin import ConfigurationError
-from tests.client.test_torch_fit_isolation import INPUTS, create_linear, create_program  # noqa: F401
 from tests.client.torch_modules import nn, torch
+
+# isort: split
+from tests.client.test_torch_fit_isolation import INPUTS, create_linear, create_program  # noqa: F401
 
 
 class EvalOverrideLayer(nn.Module):
